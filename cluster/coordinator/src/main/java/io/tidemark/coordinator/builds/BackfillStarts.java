@@ -247,7 +247,9 @@ public final class BackfillStarts {
         }
       } else if (log.cleanup().compacts()
           // Its reader fails at any gap that the archive does not fill.
-          && !(count.holder().equals(view.name()) && History.of(log).isArchivedFrom(count.offsets())) && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
+          && !(count.holder().equals(view.name())
+              && History.of(log).isArchivedFrom(count.offsets()))
+          && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
         lack(
             view,
             log.cleanup().known()

@@ -89,7 +89,8 @@ public final class ArchiveSupervisor {
                         progress.origins(),
                         progress.offsets(),
                         progress.connector(),
-                        logStarts, archive.reached(progress.offsets().length),
+                        logStarts,
+                        archive.reached(progress.offsets().length),
                         !isReplayed(source))));
       }
     }

@@ -72,14 +72,14 @@ final class ArchiveWatch {
       standings.put(worker, standing);
       standing.extents().forEach(extent -> extents.put(extent.partition(), extent));
       debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
-isClaimed |= standing.isClaimed();
+      isClaimed |= standing.isClaimed();
     }
   }
 
   /** Notes who has a share now, and what there is to archive. */
   void ordered(Set<NodeId> workers, long[] committed, long nowNanos) {
     standings.keySet().retainAll(workers);
-    
+
     for (int p = 0; p < committed.length; p++) {
       if (nextOf(p) < committed[p]) {
         debts.putIfAbsent(p, new Debt(committed[p], nowNanos));
@@ -91,11 +91,11 @@ isClaimed |= standing.isClaimed();
   SourceMonitor.Archived beside(long[] logStarts) {
     long[] starts = logStarts.clone();
     long[] firsts = new long[starts.length];
-BitSet unsure = new BitSet();
+    BitSet unsure = new BitSet();
     for (int p = 0; p < starts.length; p++) {
       ArchiveStanding.Extent extent = extents.get(p);
       firsts[p] = extent == null ? 0 : extent.first();
-if (extent == null) {
+      if (extent == null) {
         starts[p] = 0;
         unsure.set(p);
       } else if (extent.next() >= logStarts[p] || extent.seenLogStart() <= extent.next()) {
@@ -104,7 +104,8 @@ if (extent == null) {
       }
     }
     return new SourceMonitor.Archived(
-        firsts, starts,
+        firsts,
+        starts,
         unsure,
         trouble()
             .filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE)

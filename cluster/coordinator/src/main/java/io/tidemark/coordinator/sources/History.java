@@ -76,7 +76,9 @@ public final class History {
 
   /** Returns whether an archive may have all that compaction has removed after these offsets. */
   public boolean isArchivedFrom(long[] needed) {
-    return log != null && log.archived() != null && Offsets.behind(needed, log.archived().firsts()).isEmpty();
+    return log != null
+        && log.archived() != null
+        && Offsets.behind(needed, log.archived().firsts()).isEmpty();
   }
 
   /** Returns why the archive will not say so, or null. */

@@ -1,14 +1,12 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.plan.progress.ArchiveStanding;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.List;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +20,7 @@ public final class ArchiveCursor {
   private final ArchiveStore store;
   private final List<FileChain> chains;
   private final PartitionArchive files;
-private @Nullable Place place;
-
+  private @Nullable Place place;
 
   private record Place(FileChain chain, ArchiveFile file) {
     boolean has(long offset) {
@@ -36,7 +33,7 @@ private @Nullable Place place;
       ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
     store = ArchiveStore.of(options, node);
     chains = FileChain.allOf(store, identity, partition);
-files = new PartitionArchive(store, identity, partition);
+    files = new PartitionArchive(store, identity, partition);
   }
 
   /**
@@ -47,7 +44,9 @@ files = new PartitionArchive(store, identity, partition);
   public Piece read(long offset, long enoughOffset, long enoughBytes) {
     Piece piece = readInOneFile(offset, enoughBytes);
     try {
-      for (int count = 1; count < MOST_FILES && piece.next() < enoughOffset && piece.heapBytes() < enoughBytes / 2; count++) {
+      for (int count = 1;
+          count < MOST_FILES && piece.next() < enoughOffset && piece.heapBytes() < enoughBytes / 2;
+          count++) {
         piece = piece.then(readInOneFile(piece.next(), enoughBytes - piece.heapBytes()));
       }
     } catch (ObjectStoreFailure _) {
@@ -70,7 +69,8 @@ files = new PartitionArchive(store, identity, partition);
     place = at;
     if (offset < at.file.summary.wholeFrom()) {
       throw ObjectStoreFailure.loss(
-          "compaction had removed records before %s/%s was written".formatted(store.options().url(), at.file.summary.name()));
+          "compaction had removed records before %s/%s was written"
+              .formatted(store.options().url(), at.file.summary.name()));
     }
     return at.file.read(offset, at.chain.endOffset(), enoughBytes);
   }

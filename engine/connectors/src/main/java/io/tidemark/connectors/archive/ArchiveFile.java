@@ -1,17 +1,12 @@
 package io.tidemark.connectors.archive;
 
 import io.tidemark.connectors.kafka.batch.StoredRecords;
-
 import io.tidemark.connectors.parquet.ColumnCursor;
-
 import io.tidemark.connectors.parquet.ParquetFooter;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.parquet.column.ColumnReader;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,9 +18,9 @@ final class ArchiveFile {
   private static final int LARGEST_END_BYTES = 4 << 20;
 
   /** About what a footer takes in memory for each group. */
-private static final int FOOTER_HEAP_BYTES = 4 << 10;
+  private static final int FOOTER_HEAP_BYTES = 4 << 10;
 
-final FileSummary summary;
+  final FileSummary summary;
   private final ArchiveStore store;
   private final ParquetFooter footer;
   private final int size;
@@ -84,7 +79,8 @@ final FileSummary summary;
     List<FileSummary.Group> groups = summary.groups();
     int first = (int) groups.stream().takeWhile(group -> group.next() <= from).count();
     int end = first;
-    while (end < groups.size() && (end == first || groups.get(end).endByte() - summary.startOf(first) <= enoughBytes)) {
+    while (end < groups.size()
+        && (end == first || groups.get(end).endByte() - summary.startOf(first) <= enoughBytes)) {
       end++;
     }
     long next = Math.min(to, end == groups.size() ? summary.next() : groups.get(end - 1).next());
@@ -92,16 +88,28 @@ final FileSummary summary;
       return new Piece(List.of(), next);
     }
     int start = whole == null ? summary.startOf(first) : 0;
-    byte[] bytes = whole == null ? store.objects().read(summary.name(), start, summary.startOf(end) - start) : whole;
+    byte[] bytes =
+        whole == null
+            ? store.objects().read(summary.name(), start, summary.startOf(end) - start)
+            : whole;
     List<Piece.Batch> batches = new ArrayList<>();
     for (int g = first; g < end && groups.get(g).first() < to; g++) {
       int stop = groups.get(g).endByte() - start;
-      if (stop > bytes.length || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop) != groups.get(g).checksum()) {
-        throw store.damaged(summary.name(), "the checksum of its row group %d is wrong".formatted(g));
+      if (stop > bytes.length
+          || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop)
+              != groups.get(g).checksum()) {
+        throw store.damaged(
+            summary.name(), "the checksum of its row group %d is wrong".formatted(g));
       }
       // They share the array, so it is free once the last has been read.
       boolean isLast = g == end - 1 || groups.get(g + 1).first() >= to;
-      batches.add(batchOf(g, bytes, start, to, isLast ? bytes.length + FOOTER_HEAP_BYTES * (long) groups.size() : 0));
+      batches.add(
+          batchOf(
+              g,
+              bytes,
+              start,
+              to,
+              isLast ? bytes.length + FOOTER_HEAP_BYTES * (long) groups.size() : 0));
     }
     return new Piece(batches, next);
   }
@@ -117,8 +125,11 @@ final FileSummary summary;
       }
     }
     // Only a large record makes a group much larger, and lies in its page and once more.
-    long heapBytes = group.recordBytes() > FileDraft.GROUP_BYTES * 9 / 8 ? 2L * group.recordBytes() : 0;
+    long heapBytes =
+        group.recordBytes() > FileDraft.GROUP_BYTES * 9 / 8 ? 2L * group.recordBytes() : 0;
     return new Piece.Batch(
-        GroupRecords.headerOf(group, records), new StoredRecords(() -> new GroupRecords(group, columns), heapBytes), freedBytes);
+        GroupRecords.headerOf(group, records),
+        new StoredRecords(() -> new GroupRecords(group, columns), heapBytes),
+        freedBytes);
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ChainEnd(long next, int mark, long wholeFrom, FileSummary.@Nullable Hole hole, long bytes) {
   static ChainEnd after(FileSummary file, int size) {
-    return new ChainEnd(file.next(), file.mark(), file.wholeFrom(), file.hole(), file.bytesBefore() + size);
+    return new ChainEnd(
+        file.next(), file.mark(), file.wholeFrom(), file.hole(), file.bytesBefore() + size);
   }
 }

@@ -1,21 +1,15 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.connectors.parquet.PageCompression;
-
-
-
 import io.tidemark.connectors.parquet.ColumnFiller;
-import java.util.function.BiConsumer;
-
+import io.tidemark.connectors.parquet.PageCompression;
 import io.tidemark.connectors.parquet.ParquetOutput;
 import io.tidemark.connectors.records.RawRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.io.api.Binary;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,16 +27,16 @@ final class FileDraft {
   private final ParquetOutput out = new ParquetOutput(RecordTable.SCHEMA);
   private final List<FileSummary.Group> groups = new ArrayList<>();
   private final BiConsumer<ByteBuffer, @Nullable ByteBuffer> headerVisitor = this::addHeader;
-private final int partition;
+  private final int partition;
   private final long nowMillis;
-private final boolean followsTopic;
+  private final boolean followsTopic;
   private final ColumnFiller[] columns = out.columns();
   private long newestMillis = Long.MIN_VALUE;
 
   // Of the open group.
   private long firstOffset;
-private long baseMillis;
-private long nextOffset;
+  private long baseMillis;
+  private long nextOffset;
   private int rows;
   private int recordBytes;
   private boolean hasKeys;
@@ -69,7 +63,7 @@ private long nextOffset;
     if (followsTopic && record.isTightlyPacked && rows == 0 && groups.isEmpty()) {
       out.compressWith(PageCompression.ZSTD);
     }
-beginRow(record.offset, record.timeMillis);
+    beginRow(record.offset, record.timeMillis);
     if (record.timeMillis == RecordBatch.NO_TIMESTAMP) {
       columns[RecordTable.TIMESTAMP].addNull(0, 0);
     } else {
@@ -88,7 +82,7 @@ beginRow(record.offset, record.timeMillis);
 
   /** Adds a record that every source rejects, and that no node has the memory for. */
   void addTooLarge(long offset) {
-beginRow(offset, 0);
+    beginRow(offset, 0);
     for (int column : new int[] {RecordTable.TIMESTAMP, RecordTable.KEY, RecordTable.VALUE}) {
       columns[column].addNull(0, 0);
     }
@@ -135,11 +129,13 @@ beginRow(offset, 0);
   }
 
   private void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
-    columns[RecordTable.HEADER_KEY].add(headerLevel, name.array(), name.arrayOffset() + name.position(), name.remaining());
+    columns[RecordTable.HEADER_KEY].add(
+        headerLevel, name.array(), name.arrayOffset() + name.position(), name.remaining());
     if (value == null) {
       columns[RecordTable.HEADER_VALUE].addNull(headerLevel, 1);
     } else {
-      columns[RecordTable.HEADER_VALUE].add(headerLevel, value.array(), value.arrayOffset() + value.position(), value.remaining());
+      columns[RecordTable.HEADER_VALUE].add(
+          headerLevel, value.array(), value.arrayOffset() + value.position(), value.remaining());
     }
     headerLevel = 1;
     hasHeaders = true;
@@ -163,8 +159,12 @@ beginRow(offset, 0);
     }
     columns[RecordTable.PARTITION].add(0, partition);
     columns[RecordTable.OFFSET].add(0, offset);
-    if (isTooLarge) { columns[RecordTable.TOO_LARGE].add(0, 1); } else { columns[RecordTable.TOO_LARGE].addNull(0, 0); }
-    
+    if (isTooLarge) {
+      columns[RecordTable.TOO_LARGE].add(0, 1);
+    } else {
+      columns[RecordTable.TOO_LARGE].addNull(0, 0);
+    }
+
     nextOffset = offset + 1;
     rows++;
     recordBytes += BYTES_PER_RECORD;
@@ -181,7 +181,11 @@ beginRow(offset, 0);
         new FileSummary.Group(
             written.limit(),
             ArchiveStore.checksum(written.array(), written.arrayOffset() + start, written.limit()),
-            firstOffset, nextOffset, baseMillis, rows, recordBytes,
+            firstOffset,
+            nextOffset,
+            baseMillis,
+            rows,
+            recordBytes,
             hasKeys,
             hasHeaders));
     rows = 0;

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 record FileSummary(
     String name,
     long first,
-    long next, int mark, long wholeFrom,
+    long next,
+    int mark,
+    long wholeFrom,
     @Nullable Hole hole,
     long newestMillis,
     long bytesBefore,
@@ -41,7 +43,12 @@ record FileSummary(
    * @param baseMillis a time near those of its records, and not before 1970
    * @param recordBytes about how much memory its records take
    */
-  record Group(int endByte, int checksum, long first, long next, long baseMillis,
+  record Group(
+      int endByte,
+      int checksum,
+      long first,
+      long next,
+      long baseMillis,
       int rows,
       int recordBytes,
       boolean hasKeys,

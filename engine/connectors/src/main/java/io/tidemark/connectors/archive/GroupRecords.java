@@ -1,22 +1,21 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.util.Arrays;
 import io.tidemark.connectors.parquet.ColumnCursor;
-import java.util.function.IntFunction;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.CompressionType;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-
 /**
- * The records of a group of rows, in the bytes that Kafka has for an unpacked batch. So the code that
- * reads a topic reads an archive too, and cannot judge an event differently. It unpacks only as far
- * as it is read, while the page is in the reader's cache.
+ * The records of a group of rows, in the bytes that Kafka has for an unpacked batch. So the code
+ * that reads a topic reads an archive too, and cannot judge an event differently. It unpacks only
+ * as far as it is read, while the page is in the reader's cache.
  */
 final class GroupRecords extends InputStream {
   /** The most that a record or a header takes besides its strings. */
@@ -54,11 +53,23 @@ final class GroupRecords extends InputStream {
   static DefaultRecordBatch headerOf(FileSummary.Group group, int records) {
     ByteBuffer header = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     DefaultRecordBatch.writeHeader(
-        header, group.first(), (int) (group.next() - 1 - group.first()), header.capacity(), RecordBatch.CURRENT_MAGIC_VALUE,
-        CompressionType.NONE, TimestampType.CREATE_TIME, group.baseMillis(), group.baseMillis(),
-        RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE,
-        /* isTransactional= */ false, /* isControlBatch= */ false, /* isDeleteHorizonSet= */ false,
-        RecordBatch.NO_PARTITION_LEADER_EPOCH, records);
+        header,
+        group.first(),
+        (int) (group.next() - 1 - group.first()),
+        header.capacity(),
+        RecordBatch.CURRENT_MAGIC_VALUE,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        group.baseMillis(),
+        group.baseMillis(),
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ false,
+        /* isControlBatch= */ false,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        records);
     return (DefaultRecordBatch) MemoryRecords.readableRecords(header.clear()).firstBatch();
   }
 
@@ -88,15 +99,22 @@ final class GroupRecords extends InputStream {
     rowsLeft--;
     var _ = offsets.next();
     int offsetDelta = (int) (offsets.number - group.first());
-    long timeDelta = (times.next() == 0 ? RecordBatch.NO_TIMESTAMP : times.number) - group.baseMillis();
+    long timeDelta =
+        (times.next() == 0 ? RecordBatch.NO_TIMESTAMP : times.number) - group.baseMillis();
     int keyLength = group.hasKeys() && keys.next() > 0 ? (int) keys.number : -1;
     int valueLength = values.next() > 0 ? (int) values.number : -1;
     if (group.hasHeaders()) {
       takeHeaders();
     }
     int payload = Math.max(0, keyLength) + Math.max(0, valueLength) + headerBytes;
-    int length = 1 + ByteUtils.sizeOfVarlong(timeDelta) + ByteUtils.sizeOfVarint(offsetDelta)
-        + ByteUtils.sizeOfVarint(keyLength) + ByteUtils.sizeOfVarint(valueLength) + ByteUtils.sizeOfVarint(headerCount) + payload;
+    int length =
+        1
+            + ByteUtils.sizeOfVarlong(timeDelta)
+            + ByteUtils.sizeOfVarint(offsetDelta)
+            + ByteUtils.sizeOfVarint(keyLength)
+            + ByteUtils.sizeOfVarint(valueLength)
+            + ByteUtils.sizeOfVarint(headerCount)
+            + payload;
     boolean fits = payload + MOST_OTHER_BYTES <= end - start;
     byte[] into = fits ? out : new byte[payload + MOST_OTHER_BYTES];
     int at = put(into, fits ? start : 0, length);
@@ -123,7 +141,12 @@ final class GroupRecords extends InputStream {
         if (most > headers.length) {
           headers = Arrays.copyOf(headers, 2 * most);
         }
-        headerBytes = put(headers, put(headers, headerBytes, headerKeys, (int) headerKeys.number), headerValues, valueLength);
+        headerBytes =
+            put(
+                headers,
+                put(headers, headerBytes, headerKeys, (int) headerKeys.number),
+                headerValues,
+                valueLength);
         headerCount++;
       }
     } while (headerKeys.rowGoesOn());

@@ -39,7 +39,7 @@ final class Ownership {
   record Right(int owner, @Nullable String refusal, @Nullable List<Long> starts) {
     static final Right NONE = new Right(0, null, null);
 
-long startOf(int partition) {
+    long startOf(int partition) {
       return starts != null && partition < starts.size() ? starts.get(partition) : 0;
     }
   }

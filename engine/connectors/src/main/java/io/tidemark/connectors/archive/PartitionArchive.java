@@ -1,7 +1,6 @@
 package io.tidemark.connectors.archive;
 
 import io.tidemark.connectors.topic.TopicReader;
-
 import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.plan.progress.ArchiveStanding;
 import java.util.List;
@@ -119,7 +118,8 @@ final class PartitionArchive {
     Known known = chains.getLast();
     ChainEnd last = known.last;
     int mark = last != null && last.next() == first ? last.mark() : TopicReader.NO_MARK;
-    RecordCopier.Copy copy = copier.copy(order, new RecordCopier.Place(partition, first, mark), mostBytes);
+    RecordCopier.Copy copy =
+        copier.copy(order, new RecordCopier.Place(partition, first, mark), mostBytes);
     long lostBefore = copy.isThinned() ? copy.next() : first;
     FileSummary.Hole hole = last == null ? null : last.hole();
     // What compaction had removed before the archive began is no hole in it.
@@ -130,7 +130,9 @@ final class PartitionArchive {
     FileSummary summary =
         new FileSummary(
             known.chain.nameOf(nextOf(last)),
-            first, copy.next(), copy.mark(),
+            first,
+            copy.next(),
+            copy.mark(),
             last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
             hole,
             copy.draft().newestMillis(),

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Says when one partition of an archive needs work. Its {@link SourceArchiver}'s lock guards it. */
+/**
+ * Says when one partition of an archive needs work. Its {@link SourceArchiver}'s lock guards it.
+ */
 final class PartitionSchedule {
   /** A steady stream gets a file this often, unless it fills one sooner. */
   private static final long FILE_NANOS = Duration.ofSeconds(30).toNanos();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
-
 /** All of a partition's records from some offset up to {@code next}, still packed. */
 public record Piece(List<Batch> batches, long next) {
   /**

@@ -1,9 +1,5 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.plan.catalog.ArchiveOptions;
-
-import java.time.Duration;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,12 +7,14 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.records.SchemaCopier;
 import io.tidemark.connectors.topic.TopicReader;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.Batch;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +27,8 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
   private static final int EVENTS_PER_POLL = 4096;
   private static final long PAUSE_MILLIS = 50;
 
-/** A log that has lost its end gives neither records nor an error. */
-private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+  /** A log that has lost its end gives neither records nor an error. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final ArchivedTopic topic;
   private final Clock clock;
@@ -46,8 +44,8 @@ private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
    */
   record Copy(FileDraft draft, long next, int mark, boolean isThinned) {}
 
-/** An offset, with its {@link TopicReader#mark}. */
-record Place(int partition, long offset, int mark) {}
+  /** An offset, with its {@link TopicReader#mark}. */
+  record Place(int partition, long offset, int mark) {}
 
   RecordCopier(ArchivedTopic topic, Clock clock) {
     this.topic = topic;
@@ -55,9 +53,15 @@ record Place(int partition, long offset, int mark) {}
     schemas = topic.schemas();
   }
 
-  /** Copies from a place up to the committed offset, or less. It throws if it cannot get anywhere. */
+  /**
+   * Copies from a place up to the committed offset, or less. It throws if it cannot get anywhere.
+   */
   Copy copy(ArchiveOrder order, Place from, int mostBytes) {
-    FileDraft filled = new FileDraft(from.partition, clock.wallMillis(), requireNonNull(ArchiveOptions.of(order.source())).compression());
+    FileDraft filled =
+        new FileDraft(
+            from.partition,
+            clock.wallMillis(),
+            requireNonNull(ArchiveOptions.of(order.source())).compression());
     if (from.offset == order.offsets()[from.partition]) {
       return new Copy(filled, from.offset, from.mark, false);
     }
@@ -80,20 +84,28 @@ record Place(int partition, long offset, int mark) {}
     int partition = from.partition;
     long end = order.offsets()[partition];
     open.needsAllBefore(needsAll ? order.offsets() : new long[0]);
-    open.expectBefore(new SourceMonitor.Places(order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
+    open.expectBefore(
+        new SourceMonitor.Places(
+            order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
     open.seek(order.identity(), partition, from.offset);
     open.expect(partition, from.mark);
     open.limit(partition, end);
     String trouble = null;
     long movedNanos = clock.nanos();
-    while (trouble == null && open.position(partition) < end && !requireNonNull(draft).isFull(mostBytes)) {
+    while (trouble == null
+        && open.position(partition) < end
+        && !requireNonNull(draft).isFull(mostBytes)) {
       if (open.poll(EVENTS_PER_POLL, this) > 0) {
         movedNanos = clock.nanos();
       } else if (clock.nanos() - movedNanos > PATIENCE_NANOS) {
-        trouble = "partition %d gives no record after offset %d".formatted(partition, open.position(partition));
+        trouble =
+            "partition %d gives no record after offset %d"
+                .formatted(partition, open.position(partition));
       } else if (open.position(partition) < end) {
         trouble = open.failure().or(open::obstacle).orElse(null);
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        var _ =
+            Uninterruptibles.tryAcquireUninterruptibly(
+                arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
         arrivals.drainPermits();
       }
     }
@@ -109,7 +121,9 @@ record Place(int partition, long offset, int mark) {}
       return null;
     }
     throw kind == SourceFailure.Kind.TRUNCATED
-        ? ObjectStoreFailure.loss(trouble + "; set another url, since this archive may have records that the topic has lost")
+        ? ObjectStoreFailure.loss(
+            trouble
+                + "; set another url, since this archive may have records that the topic has lost")
         : new ObjectStoreFailure(trouble, true);
   }
 

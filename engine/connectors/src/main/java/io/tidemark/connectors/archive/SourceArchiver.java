@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -97,20 +96,20 @@ final class SourceArchiver implements AutoCloseable {
   synchronized ArchiveStanding standing() {
     ArchiveStanding.Trouble ofCheck =
         isSilent()
-            ? new ArchiveStanding.Trouble(ArchiveStanding.Trouble.Kind.OUTAGE, store.options().url() + " does not answer")
+            ? new ArchiveStanding.Trouble(
+                ArchiveStanding.Trouble.Kind.OUTAGE, store.options().url() + " does not answer")
             : checkTrouble;
     Stream<ArchiveStanding.Trouble> troubles =
-        Stream.concat(Stream.ofNullable(ofCheck), partitions.values().stream().flatMap(each -> Stream.ofNullable(each.trouble)));
+        Stream.concat(
+            Stream.ofNullable(ofCheck),
+            partitions.values().stream().flatMap(each -> Stream.ofNullable(each.trouble)));
     return new ArchiveStanding(
         order.source().id(),
         order.source().options().hashCode(),
         right != null && right.starts() != null,
         right == null ? null : right.refusal(),
         partitions.values().stream().flatMap(each -> Stream.ofNullable(each.extent)).toList(),
-        troubles
-            
-            .max(Comparator.comparing(ArchiveStanding.Trouble::kind))
-            .orElse(null));
+        troubles.max(Comparator.comparing(ArchiveStanding.Trouble::kind)).orElse(null));
   }
 
   /** Returns the work that has waited longest, or null if none is due or it has so many jobs. */
@@ -155,7 +154,7 @@ final class SourceArchiver implements AutoCloseable {
       job.files.look(!writes && hasUpkeep);
     }
     job.files.requireUpTo(current.archived()[job.partition], known);
-// Even if the write fails, a backfill may use what is there.
+    // Even if the write fails, a backfill may use what is there.
     publish(job, job.files.extent(known, 0));
     boolean isLeftBehind = writes && job.files.append(current, known, copier, fileBytes);
     publish(job, job.files.extent(known, logStart));

@@ -1,11 +1,8 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.archive.Piece;
-
-import java.util.Optional;
-
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveCursor;
+import io.tidemark.connectors.archive.Piece;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -16,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ArchiveFeed {
   private static final int MOST_READS = 8;
-private static final int LEAST_READ_BYTES = 512 << 10;
+  private static final int LEAST_READ_BYTES = 512 << 10;
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -72,9 +70,7 @@ private static final int LEAST_READ_BYTES = 512 << 10;
     synchronized (partitions) {
       List<Read> done = reads.values().stream().filter(read -> read.piece.isDone()).toList();
       done.forEach(this::take);
-      cursors
-          .keySet()
-          .removeIf(partition -> !partitions.has(partition));
+      cursors.keySet().removeIf(partition -> !partitions.has(partition));
       List<PartitionBuffer> past =
           partitions.all().stream()
               .filter(PartitionBuffer::isInArchive)
@@ -112,12 +108,14 @@ private static final int LEAST_READ_BYTES = 512 << 10;
                       archive.options, archive.node, partition.identity, partition.index));
       long offset = partition.fetchOffset();
       long enough = Math.min(partition.archiveEnd, partition.limit);
-boolean isThinned = partition.isThinned;
+      boolean isThinned = partition.isThinned;
       CompletableFuture<Optional<Piece>> piece =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
-                  return isThinned && !cursor.covers(offset) ? Optional.empty() : Optional.of(cursor.read(offset, enough, bytes));
+                  return isThinned && !cursor.covers(offset)
+                      ? Optional.empty()
+                      : Optional.of(cursor.read(offset, enough, bytes));
                 } finally {
                   // Here, since a reader that is closed takes no more steps.
                   budget.fetched.giveBack(bytes);

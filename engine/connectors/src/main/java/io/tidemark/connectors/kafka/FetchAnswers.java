@@ -108,7 +108,7 @@ final class FetchAnswers {
   private volatile long[] wholeBefore = {};
   private volatile Places expected = new Places(new long[0], new int[0]);
   private volatile boolean fillsGaps;
-private long served;
+  private long served;
 
   FetchAnswers(
       TopicLink link,
@@ -293,9 +293,12 @@ private long served;
       if (fetched == null) {
         return Next.GO_ON;
       }
-      if (fillsGaps && partition.unarchivedAt != asked.offset() && fetched.hasGapFrom(asked.offset())) {
+      if (fillsGaps
+          && partition.unarchivedAt != asked.offset()
+          && fetched.hasGapFrom(asked.offset())) {
         synchronized (partitions) {
-          partition.turnToArchive(fetched.all().getLast().nextOffset(), data.lastStableOffset(), true);
+          partition.turnToArchive(
+              fetched.all().getLast().nextOffset(), data.lastStableOffset(), true);
         }
         link.wakeUp();
         return Next.GO_ON;

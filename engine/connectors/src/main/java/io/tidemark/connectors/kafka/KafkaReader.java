@@ -45,7 +45,7 @@ final class KafkaReader implements TopicReader {
   private final FetchBudget budget;
   private final Decoders decoders;
   private final ErrorPolicy errors;
-  
+
   private volatile long[] committedOffsets = {};
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
@@ -70,7 +70,7 @@ final class KafkaReader implements TopicReader {
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
     fetcher = new Fetcher(link, partitions, budget, gaps, archive, clock);
-    
+
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);
@@ -146,11 +146,13 @@ final class KafkaReader implements TopicReader {
 
   @Override
   public int poll(int maxEvents, Sink sink) {
-    if (sink.isReplay()) { fetcher.noteReplay(); }
-if (!partitions.review()) {
+    if (sink.isReplay()) {
+      fetcher.noteReplay();
+    }
+    if (!partitions.review()) {
       return 0;
     }
-    
+
     Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {

@@ -1,13 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.batch.StoredRecords;
-import io.tidemark.connectors.archive.Piece;
-
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.archive.Piece;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.Marks;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
+import io.tidemark.connectors.kafka.batch.StoredRecords;
 import io.tidemark.connectors.kafka.batch.TransactionEnds;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.gaps.Clearance;
@@ -294,7 +293,9 @@ public final class PartitionBuffer {
   /** Takes all records up to an offset, whose bytes the budget has granted. */
   void appendArchived(Piece piece) {
     heldBytes += piece.heapBytes();
-    piece.batches().forEach(each -> batches.add(new Held(each.header(), each.records(), each.freedBytes())));
+    piece
+        .batches()
+        .forEach(each -> batches.add(new Held(each.header(), each.records(), each.freedBytes())));
     fetchOffset = piece.next();
     continuity.moveTo(TopicReader.NO_MARK);
     hasFetched = true;

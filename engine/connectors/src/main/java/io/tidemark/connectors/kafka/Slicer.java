@@ -1,12 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.batch.StoredRecords;
-
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.kafka.batch.RecordRun;
+import io.tidemark.connectors.kafka.batch.StoredRecords;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
@@ -59,7 +58,9 @@ public final class Slicer {
    */
   public record Order(
       PartitionBuffer partition,
-      DefaultRecordBatch batch, @Nullable StoredRecords stored, @Nullable OpenBatch resting,
+      DefaultRecordBatch batch,
+      @Nullable StoredRecords stored,
+      @Nullable OpenBatch resting,
       long position,
       long limit) {}
 
@@ -131,7 +132,9 @@ public final class Slicer {
       if (open == null) {
         open =
             budget.open(
-                order.batch(), order.stored(), spareBuffers == null ? BufferSupplier.create() : spareBuffers);
+                order.batch(),
+                order.stored(),
+                spareBuffers == null ? BufferSupplier.create() : spareBuffers);
         if (open == null) {
           end = End.WAIT;
           nextOffset = order.position();

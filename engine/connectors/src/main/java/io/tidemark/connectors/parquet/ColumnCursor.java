@@ -1,27 +1,24 @@
 package io.tidemark.connectors.parquet;
 
-import java.nio.ByteBuffer;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import java.io.ByteArrayInputStream;
-
-import com.github.luben.zstd.Zstd;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.bytes.BytesUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 
 /**
- * Walks one column of one group, and unpacks a page at a time. It takes the numbers and strings that
- * a {@link ColumnFiller} writes, and refuses all other encodings.
+ * Walks one column of one group, and unpacks a page at a time. It takes the numbers and strings
+ * that a {@link ColumnFiller} writes, and refuses all other encodings.
  */
 public final class ColumnCursor {
   /** Holds the string at hand, until the next call. */
@@ -77,15 +74,18 @@ public final class ColumnCursor {
       PageHeader header = Util.readPageHeader(in);
       DataPageHeader data = header.getData_page_header();
       if (data == null
-          
-          || (data.getEncoding() != Encoding.DELTA_BINARY_PACKED && data.getEncoding() != Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
-        throw new IOException("column %s has a page that cannot be read: %s".formatted(chunk.getPath(), header));
+          || (data.getEncoding() != Encoding.DELTA_BINARY_PACKED
+              && data.getEncoding() != Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
+        throw new IOException(
+            "column %s has a page that cannot be read: %s".formatted(chunk.getPath(), header));
       }
       int size = header.getUncompressed_page_size();
       if (size > bytes.length) {
         bytes = new byte[size + size / 8];
       }
-      var _ = PageCompression.valueOf(chunk.getCodec().name()).decompress(file, end - in.available(), header.getCompressed_page_size(), bytes);
+      var _ =
+          PageCompression.valueOf(chunk.getCodec().name())
+              .decompress(file, end - in.available(), header.getCompressed_page_size(), bytes);
       in.skipNBytes(header.getCompressed_page_size());
       ByteBufferInputStream page = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, 0, size));
       repetitions = readLevels(page, column.getMaxRepetitionLevel(), data.getNum_values());
@@ -99,11 +99,14 @@ public final class ColumnCursor {
     }
   }
 
-  private static byte[] readLevels(ByteBufferInputStream page, int greatest, int count) throws IOException {
+  private static byte[] readLevels(ByteBufferInputStream page, int greatest, int count)
+      throws IOException {
     byte[] levels = new byte[count];
     if (greatest > 0) {
-      var decoder = new RunLengthBitPackingHybridDecoder(
-          BytesUtils.getWidthFromMaxInt(greatest), page.sliceStream(BytesUtils.readIntLittleEndian(page)));
+      var decoder =
+          new RunLengthBitPackingHybridDecoder(
+              BytesUtils.getWidthFromMaxInt(greatest),
+              page.sliceStream(BytesUtils.readIntLittleEndian(page)));
       for (int i = 0; i < count; i++) {
         levels[i] = (byte) decoder.readInt();
       }

@@ -1,28 +1,27 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.bytes.ByteBufferAllocator;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.PageWriter;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.column.values.ValuesWriter;
-import org.apache.parquet.bytes.ByteBufferAllocator;
-import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
 import org.apache.parquet.column.values.plain.BooleanPlainValuesWriter;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * Collects one column of whole numbers, strings or truths in arrays, and encodes them a page at a
- * time. Each value has Parquet's two levels: whether it repeats a list, and how much of it is defined.
+ * time. Each value has Parquet's two levels: whether it repeats a list, and how much of it is
+ * defined.
  */
 public final class ColumnFiller {
   /** Stays in a core's second-level cache while it is compressed or read. */
@@ -102,7 +101,11 @@ public final class ColumnFiller {
               encode(definitions, defined),
               encoder.getBytes(),
               BytesInput.from(bytes, 0, size)),
-          entries, rows, statistics, Encoding.RLE, Encoding.RLE,
+          entries,
+          rows,
+          statistics,
+          Encoding.RLE,
+          Encoding.RLE,
           isText() ? Encoding.DELTA_LENGTH_BYTE_ARRAY : encoder.getEncoding());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -156,10 +159,16 @@ public final class ColumnFiller {
     BytesInput runs;
     if (Arrays.equals(levels, 0, entries - 1, levels, 1, entries)) {
       // Most columns are one run, and the encoder would have to be told each entry.
-      runs = BytesInput.concat(BytesInput.fromUnsignedVarInt(entries << 1), BytesInput.from(levels, 0, 1));
+      runs =
+          BytesInput.concat(
+              BytesInput.fromUnsignedVarInt(entries << 1), BytesInput.from(levels, 0, 1));
     } else {
-      var encoder = new RunLengthBitPackingHybridEncoder(
-          BytesUtils.getWidthFromMaxInt(greatest), FIRST_CAPACITY, PAGE_BYTES, HeapByteBufferAllocator.getInstance());
+      var encoder =
+          new RunLengthBitPackingHybridEncoder(
+              BytesUtils.getWidthFromMaxInt(greatest),
+              FIRST_CAPACITY,
+              PAGE_BYTES,
+              HeapByteBufferAllocator.getInstance());
       for (int i = 0; i < entries; i++) {
         encoder.writeInt(levels[i]);
       }

@@ -18,16 +18,23 @@ public enum PageCompression {
   /** Returns how much of the second array it has filled. */
   int compress(byte[] plain, int length, byte[] packed) {
     return switch (this) {
-      case LZ4_RAW -> LZ4Factory.fastestInstance().fastCompressor().compress(plain, 0, length, packed, 0);
-      case ZSTD -> Math.toIntExact(Zstd.compressByteArray(packed, 0, packed.length, plain, 0, length, ZSTD_LEVEL));
+      case LZ4_RAW ->
+          LZ4Factory.fastestInstance().fastCompressor().compress(plain, 0, length, packed, 0);
+      case ZSTD ->
+          Math.toIntExact(
+              Zstd.compressByteArray(packed, 0, packed.length, plain, 0, length, ZSTD_LEVEL));
     };
   }
 
   /** Returns how much of the second array it has filled. */
   int decompress(byte[] packed, int start, int length, byte[] plain) {
     return switch (this) {
-      case LZ4_RAW -> LZ4Factory.fastestInstance().safeDecompressor().decompress(packed, start, length, plain, 0);
-      case ZSTD -> Math.toIntExact(Zstd.decompressByteArray(plain, 0, plain.length, packed, start, length));
+      case LZ4_RAW ->
+          LZ4Factory.fastestInstance()
+              .safeDecompressor()
+              .decompress(packed, start, length, plain, 0);
+      case ZSTD ->
+          Math.toIntExact(Zstd.decompressByteArray(plain, 0, plain.length, packed, start, length));
     };
   }
 }

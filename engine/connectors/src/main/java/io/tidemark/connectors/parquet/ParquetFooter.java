@@ -4,13 +4,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.column.ColumnReader;
-import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.io.api.PrimitiveConverter;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file's schema and groups of rows. The caller fetches the bytes, and so bounds them. */
@@ -57,6 +54,9 @@ public final class ParquetFooter {
   public ColumnCursor open(int group, int column, byte[] bytes, long start) {
     ColumnChunkMetaData chunk = metadata.getBlocks().get(group).getColumns().get(column);
     return new ColumnCursor(
-        chunk, metadata.getFileMetaData().getSchema().getColumns().get(column), bytes, Math.toIntExact(chunk.getStartingPos() - start));
+        chunk,
+        metadata.getFileMetaData().getSchema().getColumns().get(column),
+        bytes,
+        Math.toIntExact(chunk.getStartingPos() - start));
   }
 }

@@ -1,27 +1,14 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.stream.Stream;
-
-import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import org.apache.parquet.bytes.ByteBufferAllocator;
+import java.util.stream.Stream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.column.values.ValuesWriter;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
-import org.apache.parquet.column.values.deltalengthbytearray.DeltaLengthByteArrayValuesWriter;
-import org.apache.parquet.column.values.factory.ValuesWriterFactory;
-import org.apache.parquet.column.values.plain.BooleanPlainValuesWriter;
-import org.apache.parquet.column.values.plain.PlainValuesWriter;
 import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -30,7 +17,6 @@ import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * One Parquet file that is written in memory, a group of rows at a time. The caller fills its
@@ -47,16 +33,25 @@ public final class ParquetOutput {
   public ParquetOutput(MessageType schema) {
     this.schema = schema;
     try {
-      file = new ParquetFileWriter(
-          bytes, schema, ParquetFileWriter.Mode.CREATE, Long.MAX_VALUE, /* maxPaddingSize= */ 0,
-          ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH, ParquetProperties.DEFAULT_STATISTICS_TRUNCATE_LENGTH,
-          /* pageWriteChecksumEnabled= */ true);
+      file =
+          new ParquetFileWriter(
+              bytes,
+              schema,
+              ParquetFileWriter.Mode.CREATE,
+              Long.MAX_VALUE,
+              /* maxPaddingSize= */ 0,
+              ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH,
+              ParquetProperties.DEFAULT_STATISTICS_TRUNCATE_LENGTH,
+              /* pageWriteChecksumEnabled= */ true);
       file.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     pages = newPages();
-    columns = schema.getColumns().stream().map(column -> new ColumnFiller(column, pages.getPageWriter(column))).toArray(ColumnFiller[]::new);
+    columns =
+        schema.getColumns().stream()
+            .map(column -> new ColumnFiller(column, pages.getPageWriter(column)))
+            .toArray(ColumnFiller[]::new);
   }
 
   /** Chooses another codec than LZ4, before any column has an entry. */
@@ -114,7 +109,7 @@ public final class ParquetOutput {
   private static final class Compressor implements CompressionCodecFactory.BytesInputCompressor {
     private final Buffer plain = new Buffer(0);
     private byte[] packed = new byte[0];
-private PageCompression codec = PageCompression.LZ4_RAW;
+    private PageCompression codec = PageCompression.LZ4_RAW;
 
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
@@ -141,9 +136,11 @@ private PageCompression codec = PageCompression.LZ4_RAW;
       super(capacity);
     }
 
-    byte[] array() { return buf; }
+    byte[] array() {
+      return buf;
+    }
 
-ByteBuffer lend() {
+    ByteBuffer lend() {
       return ByteBuffer.wrap(buf, 0, count);
     }
   }

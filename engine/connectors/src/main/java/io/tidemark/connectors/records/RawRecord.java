@@ -27,9 +27,9 @@ public class RawRecord {
   public int valueLength;
 
   /** Whether its producer has preferred few bytes to speed, by choosing zstd or gzip. */
-public boolean isTightlyPacked;
+  public boolean isTightlyPacked;
 
-/** Whether the source is known to have accepted the record before. */
+  /** Whether the source is known to have accepted the record before. */
   public boolean wasCounted;
 
   /** See {@link io.tidemark.plan.catalog.Upserts#WHOLE_SINCE_MILLIS}. */

@@ -1,10 +1,5 @@
 package io.tidemark.connectors.archive;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-
-import java.io.IOException;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -14,16 +9,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.connectors.MemoryStore;
 import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.plan.catalog.ArchiveOptions;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFileTest {
   private final MemoryStore objects = new MemoryStore();
@@ -35,8 +33,8 @@ class ArchiveFileTest {
       long offset, long timeMillis, @Nullable String key, @Nullable String value) {}
 
   @ParameterizedTest
-@ValueSource(strings = {"lz4", "zstd"})
-void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exception {
+  @ValueSource(strings = {"lz4", "zstd"})
+  void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exception {
     Random random = new Random(1);
     List<Event> events = new ArrayList<>();
     long offset = 0;
@@ -61,8 +59,10 @@ void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exc
         read.addAll(eventsIn(piece));
       }
       read.removeIf(event -> event.offset < events.get(first).offset);
-      assertThat(read).isEqualTo(events.subList(first, events.size())); }
-    assertThat(eventsIn(file.read(0, events.get(45_678).offset, Long.MAX_VALUE))).isEqualTo(events.subList(0, 45_678));
+      assertThat(read).isEqualTo(events.subList(first, events.size()));
+    }
+    assertThat(eventsIn(file.read(0, events.get(45_678).offset, Long.MAX_VALUE)))
+        .isEqualTo(events.subList(0, 45_678));
   }
 
   @Test
@@ -115,7 +115,15 @@ void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exc
     }
     FileSummary summary =
         new FileSummary(
-            chain.nameOf(name), name, events.getLast().offset + 1, -1, name, null, 0, 0, draft.end());
+            chain.nameOf(name),
+            name,
+            events.getLast().offset + 1,
+            -1,
+            name,
+            null,
+            0,
+            0,
+            draft.end());
     assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
   }
 
@@ -126,8 +134,11 @@ void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exc
       DefaultRecordBatch header = batch.header();
       ByteBuffer bytes = ByteBuffer.wrap(batch.records().opener().get().readAllBytes());
       for (int i = 0; i < header.countOrNull(); i++) {
-        DefaultRecord record = DefaultRecord.readFrom(bytes, header.baseOffset(), header.baseTimestamp(), -1, null);
-        events.add(new Event(record.offset(), record.timestamp(), text(record.key()), text(record.value())));
+        DefaultRecord record =
+            DefaultRecord.readFrom(bytes, header.baseOffset(), header.baseTimestamp(), -1, null);
+        events.add(
+            new Event(
+                record.offset(), record.timestamp(), text(record.key()), text(record.value())));
       }
     }
     return events;

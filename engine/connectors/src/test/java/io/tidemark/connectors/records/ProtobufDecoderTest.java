@@ -224,7 +224,8 @@ class ProtobufDecoderTest {
     Slicer slicer = new Slicer(budget, decoders::getFirst, new ErrorPolicy(false, Set.of()));
     Received sink = new Received(columns.stream().map(Column::type).toList());
     for (long position = 0; position < records.length; position += slicer.count) {
-      var order = new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE);
+      var order =
+          new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE);
       slicer.positions.begin(sink);
       slicer.cut(order, 300, Integer.MAX_VALUE);
       slicer.decode(order, LogHoles.NONE, sink);

@@ -1,11 +1,10 @@
 package io.tidemark.plan.catalog;
 
-import java.util.List;
-
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,7 +27,7 @@ public record ArchiveOptions(Map<String, String> options) {
 
   private static final String PAUSED = "paused";
 
-private static final String COMPRESSION = "archive_compression";
+  private static final String COMPRESSION = "archive_compression";
 
   /** Returns null if the source has no archive. */
   public static @Nullable ArchiveOptions of(Relation.Source source) {
@@ -92,7 +91,8 @@ private static final String COMPRESSION = "archive_compression";
               name.startsWith(PREFIX)
                   && !given.containsKey(name)
                   && !url.startsWith("s3:")
-                  && (url.isEmpty() || !List.of(PREFIX + BackupDefinition.KEEP, COMPRESSION).contains(name)));
+                  && (url.isEmpty()
+                      || !List.of(PREFIX + BackupDefinition.KEEP, COMPRESSION).contains(name)));
     }
     return kept;
   }

@@ -21,7 +21,8 @@ public record ArchiveOrder(
     long[] origins,
     long[] offsets,
     ConnectorState connector,
-    long[] logStarts, long[] archived,
+    long[] logStarts,
+    long[] archived,
     boolean mayCollect) {
   /** Returns 0 if that is not known. */
   public long logStart(int partition) {

@@ -1,21 +1,12 @@
 package io.tidemark.systemtests.operations;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.config.ConfigResource;
-import java.util.function.IntConsumer;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import java.time.Duration;
-import static io.tidemark.testkit.Waiting.eventually;
-
 import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
 import static io.tidemark.systemtests.operations.ArchiveRig.filesIn;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,11 +16,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,7 +71,8 @@ class ArchiveTest {
         "WITH (late_events = 'skip') AS SELECT count(*) AS n, sum(id) AS ids, count(k) AS keys, max(k::text) AS k,"
             + " count(h->>'a') AS a, max(h::text) AS h, min(at) AS first, max(at) AS last FROM orders";
     run(sql, "CREATE MATERIALIZED VIEW live " + query);
-    try (var producer = rig.producer(Map.of("transactional.id", "orders", "compression.type", "gzip"))) {
+    try (var producer =
+        rig.producer(Map.of("transactional.id", "orders", "compression.type", "gzip"))) {
       producer.initTransactions();
       for (int round = 0; round < 4; round++) {
         producer.beginTransaction();
@@ -114,7 +114,12 @@ class ArchiveTest {
                 "SELECT concat_ws(' ', decode(key), decode(headers[1].key), decode(headers[1].value), headers[2].value IS NULL)"
                     + " FROM FILES WHERE decode(value) LIKE '{\"id\": 2020,%'"))
         .isEqualTo("key 2020 a 2020 true");
-    assertThat(askDuckDb(folder, "SELECT string_agg(DISTINCT compression) FROM parquet_metadata('%s/**/*.parquet')".formatted(folder))).isEqualTo("ZSTD");
+    assertThat(
+            askDuckDb(
+                folder,
+                "SELECT string_agg(DISTINCT compression) FROM parquet_metadata('%s/**/*.parquet')"
+                    .formatted(folder)))
+        .isEqualTo("ZSTD");
     long bytes = 0;
     for (Path file : filesIn(folder)) {
       bytes += Files.size(file);
@@ -166,9 +171,15 @@ class ArchiveTest {
       }
       Files.delete(file);
       // Any change has the worker look for the last file anew.
-      run(sql, "ALTER SOURCE frail SET (archive_keep = '%d days')".formatted(30_000 + files.indexOf(file)));
+      run(
+          sql,
+          "ALTER SOURCE frail SET (archive_keep = '%d days')"
+              .formatted(30_000 + files.indexOf(file)));
       if (file.equals(files.getLast())) {
-        await(sql, "SELECT error FROM tidemark.archives WHERE source = 'frail'", "file://" + file + " is missing");
+        await(
+            sql,
+            "SELECT error FROM tidemark.archives WHERE source = 'frail'",
+            "file://" + file + " is missing");
       }
       assertFails(sql, replace, "55000", file + " is missing");
       Files.write(file, intact);
@@ -245,29 +256,63 @@ class ArchiveTest {
     rig.createTopic("thinned", 1);
     run(sql, rig.source("thinned", "id bigint", archiveOf("thinned")));
     run(sql, "CREATE MATERIALIZED VIEW thick AS SELECT count(*) FROM thinned");
-    try (var producer = rig.producer(Map.of()); Admin admin = rig.kafka.admin()) {
-      IntConsumer send = id -> {
-        var _ = producer.send(new ProducerRecord<>("thinned", new byte[] {(byte) (id % 10)}, ("{\"id\": " + id + "}").getBytes(UTF_8)));
-      };
+    try (var producer = rig.producer(Map.of());
+        Admin admin = rig.kafka.admin()) {
+      IntConsumer send =
+          id -> {
+            var _ =
+                producer.send(
+                    new ProducerRecord<>(
+                        "thinned",
+                        new byte[] {(byte) (id % 10)},
+                        ("{\"id\": " + id + "}").getBytes(UTF_8)));
+          };
       IntStream.range(0, 1000).forEach(send);
       awaitArchived(sql, "thinned", 1000);
-      admin.incrementalAlterConfigs(Map.of(
-              new ConfigResource(ConfigResource.Type.TOPIC, "thinned"),
-              Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0").entrySet().stream()
-                  .map(each -> new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
-                  .toList()))
-          .all().get();
-      run(sql, rig.source("thinned", "id bigint", "format = 'json'").replaceFirst("thinned", "bare"));
+      admin
+          .incrementalAlterConfigs(
+              Map.of(
+                  new ConfigResource(ConfigResource.Type.TOPIC, "thinned"),
+                  Map.of(
+                          "cleanup.policy",
+                          "compact",
+                          "segment.ms",
+                          "1",
+                          "min.cleanable.dirty.ratio",
+                          "0")
+                      .entrySet()
+                      .stream()
+                      .map(each ->
+                          new AlterConfigOp(
+                              new ConfigEntry(each.getKey(), each.getValue()),
+                              AlterConfigOp.OpType.SET))
+                      .toList()))
+          .all()
+          .get();
+      run(
+          sql,
+          rig.source("thinned", "id bigint", "format = 'json'").replaceFirst("thinned", "bare"));
       // Only a further record closes the segment, which has to wait for the new settings.
       AtomicInteger events = new AtomicInteger(1000);
-      eventually().pollInterval(Duration.ofSeconds(1)).until(() -> {
-        int id = events.getAndIncrement();
-        var _ = producer.send(new ProducerRecord<>("thinned", ("key " + id).getBytes(UTF_8), ("{\"id\": " + id + "}").getBytes(UTF_8))).get();
-        run(sql, "CREATE MATERIALIZED VIEW probe WITH (history = 'available') AS SELECT count(*) < 1000 FROM bare");
-        String isThinned = run(sql, "TABLE probe");
-        run(sql, "DROP MATERIALIZED VIEW probe");
-        return isThinned.equals("t");
-      });
+      eventually()
+          .pollInterval(Duration.ofSeconds(1))
+          .until(() -> {
+            int id = events.getAndIncrement();
+            var _ =
+                producer
+                    .send(
+                        new ProducerRecord<>(
+                            "thinned",
+                            ("key " + id).getBytes(UTF_8),
+                            ("{\"id\": " + id + "}").getBytes(UTF_8)))
+                    .get();
+            run(
+                sql,
+                "CREATE MATERIALIZED VIEW probe WITH (history = 'available') AS SELECT count(*) < 1000 FROM bare");
+            String isThinned = run(sql, "TABLE probe");
+            run(sql, "DROP MATERIALIZED VIEW probe");
+            return isThinned.equals("t");
+          });
       long count = events.get();
       await(sql, "TABLE thick", "" + count);
 
@@ -314,7 +359,10 @@ class ArchiveTest {
     run(sql, rig.source("large", "text text", archiveOf("large")));
     try (var producer = rig.producer(Map.of("max.request.size", 40_000_000))) {
       for (int length : new int[] {1, 15_000_000, 17_000_000, 200_000, 2}) {
-        var _ = producer.send(new ProducerRecord<>("large", ("{\"text\": \"" + "x".repeat(length) + "\"}").getBytes(UTF_8)));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "large", ("{\"text\": \"" + "x".repeat(length) + "\"}").getBytes(UTF_8)));
       }
     }
     awaitArchived(sql, "large", 5);
@@ -323,7 +371,11 @@ class ArchiveTest {
     run(sql, "CREATE MATERIALIZED VIEW lengths AS SELECT sum(length(text)) FROM large");
 
     assertThat(run(sql, "TABLE lengths")).isEqualTo("15200003");
-    assertThat(askDuckDb(dir.resolve("large"), "SELECT count(*) || ' ' || max(\"offset\") FILTER (too_large) FROM FILES")).isEqualTo("5 2");
+    assertThat(
+            askDuckDb(
+                dir.resolve("large"),
+                "SELECT count(*) || ' ' || max(\"offset\") FILTER (too_large) FROM FILES"))
+        .isEqualTo("5 2");
   }
 
   @Test
@@ -350,13 +402,22 @@ class ArchiveTest {
   @Test
   void wrongOptionsAreRefusedByTheirNames() throws Exception {
     Map.of(
-            "archive = 'history'", "\"archive\"",
-            "archive_keep = '1 day'", "\"archive\" is required",
-            "archive = 's3://b/p'", "archive_access_key_id",
-            "archive = 'file:///a', archive_keep = 'long'", "archive_keep",
-            "archive = 'file:///a', archive_region = 'x'", "archive_region",
-            "archive = 'file:///a', archive_url = 'file:///b'", "archive_url",
-            "archive = 'file:///a', archive_compression = 'zip'", "archive_compression", "archive = 'file:///a', archive_claim = '1'", "archive_claim")
+            "archive = 'history'",
+            "\"archive\"",
+            "archive_keep = '1 day'",
+            "\"archive\" is required",
+            "archive = 's3://b/p'",
+            "archive_access_key_id",
+            "archive = 'file:///a', archive_keep = 'long'",
+            "archive_keep",
+            "archive = 'file:///a', archive_region = 'x'",
+            "archive_region",
+            "archive = 'file:///a', archive_url = 'file:///b'",
+            "archive_url",
+            "archive = 'file:///a', archive_compression = 'zip'",
+            "archive_compression",
+            "archive = 'file:///a', archive_claim = '1'",
+            "archive_claim")
         .forEach((options, name) ->
             assertFails(
                 sql,

@@ -108,9 +108,11 @@ public final class FetchBudget {
   }
 
   /** Opens a batch, or returns null if there is no memory for that now. */
-  public @Nullable OpenBatch open(DefaultRecordBatch batch, @Nullable StoredRecords stored, BufferSupplier buffers)
+  public @Nullable OpenBatch open(
+      DefaultRecordBatch batch, @Nullable StoredRecords stored, BufferSupplier buffers)
       throws UnreadableLog {
-    long needed = stored == null ? SnappyBlocks.heapBytes(batch) : stored.heapBytes(); if (stored == null && needed > 2 * bytes) {
+    long needed = stored == null ? SnappyBlocks.heapBytes(batch) : stored.heapBytes();
+    if (stored == null && needed > 2 * bytes) {
       throw new UnreadableLog(
           "the snappy batch at offset %d takes %d MB to unpack, which needs nodes with more memory"
               .formatted(batch.baseOffset(), needed >> 20));

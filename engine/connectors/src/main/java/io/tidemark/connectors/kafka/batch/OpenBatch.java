@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka.batch;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -9,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch that is being decompressed piece by piece, so that its unpacked size costs no memory. One
@@ -33,7 +32,9 @@ public final class OpenBatch implements AutoCloseable {
 
   /** Takes over some bytes of an account, and gives them back once it is closed. */
   OpenBatch(
-      DefaultRecordBatch batch, @Nullable StoredRecords stored, BufferSupplier buffers,
+      DefaultRecordBatch batch,
+      @Nullable StoredRecords stored,
+      BufferSupplier buffers,
       FetchBudget.Account account,
       long grantedBytes) {
     this.account = account;

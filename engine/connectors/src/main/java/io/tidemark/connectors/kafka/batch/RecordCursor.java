@@ -1,12 +1,11 @@
 package io.tidemark.connectors.kafka.batch;
 
-import org.apache.kafka.common.record.internal.CompressionType;
-
 import io.tidemark.connectors.records.RawRecord;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,10 @@ public final class RecordCursor extends RawRecord {
     baseOffset = batch.baseOffset();
     appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     baseMillis = appendTime ? batch.maxTimestamp() : batch.baseTimestamp();
-    isTightlyPacked = batch.compressionType() == CompressionType.ZSTD || batch.compressionType() == CompressionType.GZIP;
-bytes = piece;
+    isTightlyPacked =
+        batch.compressionType() == CompressionType.ZSTD
+            || batch.compressionType() == CompressionType.GZIP;
+    bytes = piece;
     at = 0;
     end = length;
   }

@@ -1,8 +1,7 @@
 package io.tidemark.connectors.kafka.batch;
 
-import java.util.function.Supplier;
 import java.io.InputStream;
-
+import java.util.function.Supplier;
 
 /**
  * The records of a batch that has only its header, since they are packed in another way.
