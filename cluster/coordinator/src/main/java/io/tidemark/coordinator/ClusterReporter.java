@@ -166,6 +166,7 @@ final class ClusterReporter {
     int missing = own.size() - inSync;
     String state = "catching up";
     String detail = null;
+    String whyLeftOut = leader.whyLeftOut(node);
     boolean isDown = !peerHeard && !workers.isHeard(node) && !gateways.isHeard(node);
     if (isDown) {
       state = "down";
@@ -182,11 +183,11 @@ final class ClusterReporter {
       detail = peer.status.waitingFor();
     } else if (servingObstacle != null && !servingObstacle.isEmpty()) {
       detail = servingObstacle;
+    } else if (whyLeftOut != null) {
+      state = missing > 0 ? state : "up";
+      detail = "it is left out, because " + whyLeftOut;
     } else if (missing > 0) {
       detail = missing + " copies are not in sync";
-    } else if (inSync == 0 && leader.isFar(node)) {
-      state = "up";
-      detail = "it is given no copies while it is far away";
     } else if (inSync == 0 && leader.awaitsReplicas(node)) {
       detail = "it has yet to be given copies";
     } else {

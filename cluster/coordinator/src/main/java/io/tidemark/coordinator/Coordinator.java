@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.runtime.Standstills;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -74,6 +75,7 @@ public final class Coordinator {
   private final DigestCheck digestCheck;
   private final Origins origins;
   private final WaitLog waitLog;
+  private final Standstills standstills;
 
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
@@ -126,6 +128,7 @@ public final class Coordinator {
     digestCheck = new DigestCheck(workers, rollCall);
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
+    standstills = new Standstills(platform);
     waitLog = new WaitLog(network.self(), platform.clock());
   }
 
@@ -208,6 +211,9 @@ public final class Coordinator {
 
   private void heartbeat() {
     List<NodeId> voters = register().voters();
+    if (voters.contains(network.self()) && isFormed() && !state.history().latest().precedesRest()) {
+      standstills.watch();
+    }
     if (voters.contains(network.self()) || log().era().number() == 0) {
       ToCoordinator status = status();
       (voters.isEmpty() ? firstCoordinators.keySet() : voters)
@@ -295,6 +301,7 @@ public final class Coordinator {
         isFormed() ? null : origins.own(),
         platform.clock().wallMillis(),
         announcer.servedEpoch(),
+        standstills.nanos(),
         rollCall.status(),
         register().ping());
   }
@@ -320,6 +327,11 @@ public final class Coordinator {
       case ToCoordinator.Unreached answer -> {
         if (leader != null) {
           leader.surveyed(from, answer);
+        }
+      }
+      case ToCoordinator.Pong(long dueNanos) -> {
+        if (leader != null) {
+          leader.slowWorkers().answered(from, dueNanos);
         }
       }
       case ToCoordinator.KeyPage page -> {

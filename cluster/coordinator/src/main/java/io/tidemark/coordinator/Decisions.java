@@ -16,7 +16,7 @@ import java.util.List;
 
 /** The leader's controllers, whose present outputs are the rows of {@code tidemark.decisions}. */
 record Decisions(
-    EpochSizer pacing, PartitionAssigner readers, StallDetector stalls, ReliableWorkers trust) {
+    EpochSizer pacing, PartitionAssigner readers, ReliableWorkers trust) {
   List<Decision> list(ClusterState state, WorkerHeartbeats workers) {
     Timings timings = state.placement().grid().timings();
     long lagMillis = state.history().latest().lagMillis();
@@ -26,7 +26,11 @@ record Decisions(
     all.add(
         new Decision("cluster_version", null, state.history().newestCatalog().clusterVersion()));
     all.add(new Decision("generation", null, state.placement().generation()));
-    all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings) / 1_000_000));
+    all.add(
+        new Decision(
+            "shards_with_two_copies",
+            null,
+            state.placement().shards().stream().filter(shard -> shard.inSync().size() == 2).count()));
     InputQuota quota = InputQuota.of(state, workers);
     all.add(
         new Decision(

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -158,8 +159,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     proposer.begin(origin, migration);
     placementManager =
         new PlacementManager(
-            clock,
-            platform.newRandom(),
+            platform,
             workers,
             membershipManager.departures(),
             origin
@@ -168,7 +168,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                         backup.shards(), formation.workers(), formation.groupedFrom()))
                 .orElse(formation),
             state.placement());
-    broadcast = new Broadcast(platform, state, workers);
+    broadcast = new Broadcast(platform, state, workers, placementManager.trust());
     notifier = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
     cutTaker =
@@ -192,7 +192,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     readers.inherit(state.history());
     stalls = new StallDetector(clock);
     cuts = new CutSurvey(platform.network(), clock, workers);
-    reach = new WorkerReach(clock, workers, register);
+    reach = new WorkerReach(platform, workers, register, placementManager.trust());
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
     gaps =
@@ -212,8 +212,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return placementManager.awaitsReplicas(node, state.placement());
   }
 
-  boolean isFar(NodeId node) {
-    return placementManager.isFar(node);
+  @Nullable String whyLeftOut(NodeId node) {
+    return placementManager.trust().whyLeftOut(node);
+  }
+
+  SlowWorkers slowWorkers() {
+    return placementManager.slow();
   }
 
   MembershipManager membershipManager() {
@@ -239,7 +243,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Returns the present output of each controller. */
   List<Decision> decisions() {
-    return new Decisions(pacing, readers, stalls, placementManager.trust()).list(state, workers);
+    return new Decisions(pacing, readers, placementManager.trust()).list(state, workers);
   }
 
   LastDay lastDay() {
@@ -285,6 +289,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       notifier.check();
       membershipManager.check(finishing());
       gateways.forget(membershipManager.departures()::isGoneAndStopped);
+      slowWorkers().review(state.placement(), replicas(), state.history().latest(), driver().map(EpochDriver::holdup));
       considerRivals();
       supervise();
       expirePins();
@@ -328,6 +333,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Does not count it against the workers that this process stood still. */
   void excuse() {
+    slowWorkers().commitIsLate();
     driver().ifPresent(EpochDriver::restartDeadline);
   }
 
@@ -403,14 +409,14 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private void considerRivals() {
     List<NodeId> rivals =
         reach.betterPlaced(
-            state.placement(), obstacle() != null, placementManager.areMostWorkersFar());
+            state.placement(), obstacle() != null, slowWorkers().areCommitsLate());
     membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
     if (watch.seemsCutOff()) {
       membershipManager.voterChange().tryNext();
     }
     if (!rivals.isEmpty() && membershipManager.voterChange().isDue()) {
       // The open epochs cannot be committed first.
-      phase = new Recovering("this coordinator does not reach the workers");
+      phase = new Recovering("this coordinator is slow, or does not reach the workers");
     }
   }
 
@@ -490,9 +496,19 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         && replicas().lacksReplicas()) {
       trouble = Optional.of("a shard has too few copies");
     }
-    trouble = trouble.or(driver::whyRollBack).or(() -> judgeStall(driver));
+    trouble = trouble.or(driver::whyRollBack).or(() -> judgeHandOver(driver)).or(() -> judgeStall(driver));
     trouble.ifPresent(this::recover);
     return trouble.isEmpty();
+  }
+
+  /** To run the epochs again is quicker than to wait long for a slow worker's last ones. */
+  private Optional<String> judgeHandOver(EpochDriver driver) {
+    return finishing().stream()
+        .filter(node -> placementManager.trust().leftOutFor(node).toNanos() > timings().lateCommitNanos())
+        .filter(_ -> driver.overdueNanos() > timings().roundTrip().toNanos())
+        .sorted()
+        .findFirst()
+        .map(node -> node + " is slow to hand its work over");
   }
 
   /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
@@ -504,26 +520,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       return Optional.empty();
     }
     cuts.consider(driver.holdup(), timings());
-    StallDetector.Verdict verdict =
-        stalls
-            .judge(
-                driver.holdup().believing(workers::isPrompt),
-                timings(),
-                placementManager.trust()::isTrusted)
-            .orElse(null);
-    if (verdict == null) {
-      return Optional.empty();
-    }
-    verdict.culprits().forEach(placementManager.trust()::withdraw);
-    String reason =
-        "the epoch after %d waits for %s"
-            .formatted(
-                proposed.epoch(),
-                verdict.culprits().isEmpty() ? "no worker in particular" : verdict.culprits());
-    if (!verdict.rollBack()) {
-      LOG.info("Going on without some copies, because {}", reason);
-    }
-    return Optional.of(reason).filter(_ -> verdict.rollBack());
+    return stalls
+        .judge(driver.holdup().believing(workers::isPrompt), timings())
+        .map(verdict -> {
+          verdict
+              .culprits()
+              .forEach(node -> placementManager.trust().withdraw(node, "an epoch has hung on it"));
+          return "the epoch after %d waits for %s"
+              .formatted(
+                  proposed.epoch(),
+                  verdict.culprits().isEmpty() ? "no worker in particular" : verdict.culprits());
+        });
   }
 
   /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
@@ -31,6 +32,7 @@ public final class Statuses {
         "z",
         fault,
         strain,
+        ToCoordinator.Delays.NONE,
         false,
         false,
         placementVersion,

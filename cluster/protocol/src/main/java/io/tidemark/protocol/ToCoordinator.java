@@ -44,6 +44,7 @@ public sealed interface ToCoordinator {
       String zone,
       @Nullable String fault,
       Strain strain,
+      Delays delays,
       boolean cold,
       boolean loading,
       long placementVersion,
@@ -73,6 +74,21 @@ public sealed interface ToCoordinator {
       double freeDiskShare,
       long freeDiskBytes,
       boolean isReserveLow) {}
+
+  /**
+   * For how long a worker has lately waited for what no amount of work explains. Each is a sum of
+   * {@link io.tidemark.runtime.HeldTime}.
+   *
+   * @param stoppedNanos for its own process to run
+   * @param syncNanos for its disk
+   * @param linkNanos for each of a few peers to answer a ping
+   */
+  record Delays(long stoppedNanos, long syncNanos, SortedMap<NodeId, Long> linkNanos) {
+    public static final Delays NONE = new Delays(0, 0, Collections.emptySortedMap());
+  }
+
+  /** The answer to a {@link ToWorker.Ping}. */
+  record Pong(long dueNanos) implements ToCoordinator {}
 
   /** The latest statuses of a group, as an array of {@link Signed}, from its relay. */
   record Gathered(Packed statuses) implements ToCoordinator {}
@@ -275,6 +291,7 @@ public sealed interface ToCoordinator {
    * @param origin the backup that it was started from, until the cluster has been formed
    * @param wallMillis its time of day
    * @param servedEpoch the newest that it tells gateways of, or 0
+   * @param stoppedNanos as in {@link Delays}
    */
   record CoordinatorStatus(
       String waitingFor,
@@ -283,6 +300,7 @@ public sealed interface ToCoordinator {
       @Nullable RestorePoint origin,
       long wallMillis,
       long servedEpoch,
+      long stoppedNanos,
       RollCallStatus rollCall,
       Ping ping)
       implements ToCoordinator {}

@@ -55,6 +55,9 @@ public sealed interface ToWorker {
   /** Asks a worker whose reports are late for one, without a relay. */
   record Probe() implements ToWorker {}
 
+  /** Times the way from the leader and back, for its {@link LinkProbes}. */
+  record Ping(long dueNanos) implements ToWorker {}
+
   /** Has a worker call these others, and report those that have not answered after some time. */
   record RollCall(long id, List<NodeId> workers, Duration patience) implements ToWorker {}
 

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.protocol.LinkProbes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -90,6 +91,7 @@ public final class Worker {
   private final List<Lane> lanes;
   private final Utilisation utilisation;
   private final CoordinatorLink uplink;
+  private final LinkProbes links;
   private final StatusReports reports;
   private final WorkTotals totals = new WorkTotals();
   private final Shippers shippers;
@@ -131,8 +133,8 @@ public final class Worker {
     keeper = new StoreKeeper(() -> load(opener), control, transferLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
-    reports =
-        new StatusReports(platform.clock(), control, uplink, settings, utilisation, this::standing);
+    links = new LinkProbes(platform, Channel.DATA, due -> new DataMessage.Ping(due, false));
+    reports = new StatusReports(platform, control, uplink, settings, utilisation, links, this::standing);
     history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
@@ -241,7 +243,7 @@ public final class Worker {
         Channel.DATA,
         DataMessage.class,
         control,
-        (from, message) -> inGeneration(current -> current.receive(from, message)));
+        this::receiveData);
     network.listen(
         Channel.COPY,
         ReplicaMessage.class,
@@ -259,6 +261,16 @@ public final class Worker {
                 control.execute(() -> inGeneration(current -> current.receive(from, write)));
           }
         });
+  }
+
+  private void receiveData(NodeId from, DataMessage message) {
+    if (!(message instanceof DataMessage.Ping(long dueNanos, boolean isAnswer))) {
+      inGeneration(current -> current.receive(from, message));
+    } else if (isAnswer) {
+      links.answered(from, dueNanos);
+    } else {
+      network.send(from, Channel.DATA, new DataMessage.Ping(dueNanos, true));
+    }
   }
 
   private void inGeneration(Consumer<Generation> action) {
@@ -288,6 +300,7 @@ public final class Worker {
         uplink.bypassRelay();
         reports.changed();
       }
+      case ToWorker.Ping(long dueNanos) -> network.send(from, Channel.COORDINATOR, new ToCoordinator.Pong(dueNanos));
       case ToWorker.RollCall order -> rollCalls.start(from, order);
       case ToWorker.ListKeys order -> reads.receive(from, order);
       case ToWorker.Hail hail -> rollCalls.receive(from, hail);
@@ -436,6 +449,10 @@ public final class Worker {
     Timings timings = placement.grid().timings();
     // While commits come on time, nothing has to be sent again.
     boolean isOnTime = platform.clock().nanos() - noticeNanos < timings.resend().toNanos();
+    Generation current = generation;
+    ToWorker.Committed notice = committed;
+    boolean isLate = !resting && (!isOnTime || (notice != null && timings.isBehind(notice.lagMillis())));
+    links.tick(isLate && current != null ? current.work().waitingFor().nodes() : List.of(), placement);
     Duration pause = isOnTime ? Collections.max(List.of(TICK, timings.heartbeat())) : TICK;
     return resting ? RESTING_TICK : pause;
   }

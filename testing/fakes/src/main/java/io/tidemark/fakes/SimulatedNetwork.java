@@ -1,5 +1,8 @@
 package io.tidemark.fakes;
 
+import java.util.function.ToLongFunction;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.Channel;
@@ -23,15 +26,29 @@ public final class SimulatedNetwork {
   /** A message on its way. */
   public record Envelope(NodeId from, NodeId to, Channel channel, Object message) {}
 
+  /**
+   * What is wrong with a link. As with TCP, what is lost comes again after 0.2 s or more, and holds
+   * up what follows it.
+   *
+   * @param bytesPerSecond for each direction
+   */
+  public record Impairment(Duration delay, double loss, ToLongFunction<Channel> bytesPerSecond) {}
+
   private record Link(NodeId from, NodeId to) {}
 
+  private record Sent(byte[] bytes, Duration delay) {}
+
   private record Connection(Link link, Channel channel) {}
+
+  private static final Impairment SOUND = new Impairment(Duration.ZERO, 0, _ -> Long.MAX_VALUE);
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<NodeId, SimulatedNode> nodes;
   private final Set<Link> cuts = new HashSet<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private final Map<Link, Impairment> impairments = new HashMap<>();
+  private final Map<Connection, Queue<Sent>> narrowed = new HashMap<>();
   private final Set<NodeId> busy = new HashSet<>();
   private Predicate<Envelope> dropped = envelope -> false;
   private Function<Envelope, Duration> extraDelay = envelope -> Duration.ZERO;
@@ -57,6 +74,17 @@ public final class SimulatedNetwork {
   /** Adds to each message's delay, as a far or slow link does. Replaces the last call. */
   public void delay(Function<Envelope, Duration> extra) {
     extraDelay = extra;
+  }
+
+  /** Impairs the link between two nodes, both ways. */
+  public void impair(NodeId one, NodeId other, Impairment impairment) {
+    impairments.put(new Link(one, other), impairment);
+    impairments.put(new Link(other, one), impairment);
+  }
+
+  public void repair(NodeId one, NodeId other) {
+    impairments.remove(new Link(one, other));
+    impairments.remove(new Link(other, one));
   }
 
   /** Loses this fraction of the messages. */
@@ -140,9 +168,44 @@ public final class SimulatedNetwork {
     if (dropped.test(envelope) || cuts.contains(link) || random.nextDouble() < lossRate) {
       return;
     }
+    var connection = new Connection(link, channel);
+    var sent = new Sent(bytes, extraDelay.apply(envelope));
+    if (!impairments.containsKey(link) && !narrowed.containsKey(connection)) {
+      send(connection, sent);
+      return;
+    }
+    Queue<Sent> queue = narrowed.computeIfAbsent(connection, _ -> new ArrayDeque<>());
+    queue.add(sent);
+    if (queue.size() == 1) {
+      sendInTurn(connection, queue);
+    }
+  }
+
+  /** Takes one message at a time, so that a repair also speeds up those that wait. */
+  private void sendInTurn(Connection connection, Queue<Sent> queue) {
+    Impairment impairment = impairments.getOrDefault(connection.link, SOUND);
+    Sent next = queue.element();
+    long heldMillis = 0;
+    while (heldMillis < 3000 && random.nextDouble() < impairment.loss) {
+      heldMillis = 2 * heldMillis + 200;
+    }
+    Duration delay = next.delay.plus(impairment.delay).plusMillis(heldMillis);
     scheduler.after(
-        nextDelayNanos(new Connection(link, channel), extraDelay.apply(envelope)),
-        () -> arrive(link, channel, bytes));
+        next.bytes.length * 1_000_000_000L / impairment.bytesPerSecond.applyAsLong(connection.channel),
+        () -> {
+          send(connection, new Sent(queue.remove().bytes, delay));
+          if (queue.isEmpty()) {
+            narrowed.remove(connection);
+          } else {
+            sendInTurn(connection, queue);
+          }
+        });
+  }
+
+  private void send(Connection connection, Sent sent) {
+    scheduler.after(
+        nextDelayNanos(connection, sent.delay),
+        () -> arrive(connection.link, connection.channel, sent.bytes));
   }
 
   private long nextDelayNanos(Connection connection, Duration extra) {

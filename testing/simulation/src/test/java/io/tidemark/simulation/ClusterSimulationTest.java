@@ -43,6 +43,11 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void theyHoldWhileMachinesHalfWork() {
+    check(Math.ceilDiv(SEEDS, 8), Run::withGrayFaults);
+  }
+
+  @Test
   void theyHoldOnServingNodes() {
     check(Math.ceilDiv(SEEDS, 16), Run::withServingNodes);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.function.IntFunction;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
@@ -40,6 +41,7 @@ final class Nemesis {
   private Duration swappedAt = Duration.ZERO;
   private boolean stopped;
   private boolean moving;
+  private IntFunction<String> machines;
   private int changesDone;
   private Duration diskFullUntil = Duration.ZERO;
 
@@ -94,6 +96,11 @@ final class Nemesis {
     moving = true;
   }
 
+  /** Adds machines that half work, or are only said to, often two at once. */
+  void addGrayFaults(IntFunction<String> machineOfNode) {
+    machines = machineOfNode;
+  }
+
   /** Has one node after another lose its disk, and lets any disk be full or fail its syncs. */
   void loseDisksInTurn() {
     inTurn = true;
@@ -114,6 +121,35 @@ final class Nemesis {
     if (moving) {
       moveSoon();
     }
+    if (machines != null) {
+      graySoon();
+    }
+  }
+
+  private void graySoon() {
+    simulation.schedule(
+        Duration.ofMillis(random.nextInt(5000)),
+        () -> {
+          if (stopped) {
+            return;
+          }
+          List<SimulatedNode> nodes = simulation.nodes();
+          String machine = machines.apply(random.nextInt(nodes.size()));
+          GrayFault fault =
+              random.nextInt(3) == 0
+                  ? GrayFault.FALSE_ALARM
+                  : GrayFault.values()[random.nextInt(GrayFault.values().length)];
+          Duration length = Duration.ofMillis(random.nextInt(1000, 6000));
+          history.add("%s: %s of %s for %s".formatted(simulation.now(), fault, machine, length));
+          fault.strike(
+              simulation,
+              nodes.stream()
+                  .filter(node -> machines.apply(nodes.indexOf(node)).equals(machine))
+                  .toList(),
+              anyNode(),
+              length);
+          graySoon();
+        });
   }
 
   /** Another node's disk is next, once the last one's node and all others are up and in sync. */

@@ -53,9 +53,6 @@ final class Run {
     nemesis = new Nemesis(simulation, cluster, bank);
     clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
     simulation.afterEveryStep(referee::rule);
-    if (LoggerFactory.getLogger(Run.class).isInfoEnabled()) {
-      simulation.afterEveryStep(() -> MDC.put("simulation", simulation.now().toString()));
-    }
   }
 
   static Summary of(long seed) {
@@ -77,6 +74,19 @@ final class Run {
                 ? new SimulatedCluster.Shape(10, 14, 2, 1)
                 : SimulatedCluster.Shape.small(4 + (int) (seed % 4)));
     run.nemesis.keepWorkMoving();
+    return play(run);
+  }
+
+  /** Adds machines that half work, so that faults meet workers that are being left out. */
+  static Summary withGrayFaults(long seed) {
+    SimulatedCluster.Shape shape =
+        seed % 4 == 3
+            ? new SimulatedCluster.Shape(10, 14, 2, 1)
+            : SimulatedCluster.Shape.small(3 + (int) (seed % 4));
+    Run run = new Run(seed, shape);
+    // Two nodes of the larger cluster share each host, although they do not know it.
+    run.nemesis.addGrayFaults(node -> shape.machine(seed % 4 == 3 ? node - node % 2 : node));
+    run.simulation.runFor(Duration.ofSeconds(20));
     return play(run);
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
@@ -100,6 +102,9 @@ final class SimulatedCluster {
   SimulatedCluster(Simulation simulation, Shape shape, Map<String, EventLog> logs) {
     int nodes = shape.nodes();
     this.simulation = simulation;
+    if (LoggerFactory.getLogger(SimulatedCluster.class).isInfoEnabled()) {
+      simulation.afterEveryStep(() -> MDC.put("simulation", simulation.now().toString()));
+    }
     topics = new SinkTopics(simulation);
     simulation.network().requireIntroductions();
     List<NodeId> names =

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.ReliableWorkers;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.ToWorker;
@@ -31,15 +32,17 @@ public final class Broadcast {
   private final Clock clock;
   private final ClusterState state;
   private final WorkerHeartbeats workers;
+  private final ReliableWorkers trust;
   private final Map<Integer, NodeId> relays = new HashMap<>();
   private long relayedNanos;
 
-  public Broadcast(Platform platform, ClusterState state, WorkerHeartbeats workers) {
+  public Broadcast(Platform platform, ClusterState state, WorkerHeartbeats workers, ReliableWorkers trust) {
     network = platform.network();
     clock = platform.clock();
     relayedNanos = clock.nanos();
     this.state = state;
     this.workers = workers;
+    this.trust = trust;
   }
 
   /**
@@ -108,6 +111,6 @@ public final class Broadcast {
 
   /** A worker without a store takes no placement, and so knows no other worker's address. */
   private boolean isFit(NodeId node) {
-    return workers.isPrompt(node) && workers.isUp(node);
+    return workers.isPrompt(node) && workers.isUp(node) && !trust.isLeftOut(node);
   }
 }

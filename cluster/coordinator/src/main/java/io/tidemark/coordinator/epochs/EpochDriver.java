@@ -252,7 +252,7 @@ public final class EpochDriver {
     UncommittedEpoch due = epochs.peekFirst();
     long overdueNanos = overdueNanos();
     if (overdueNanos == 0) {
-      return new StallDetector.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
+      return new StallDetector.Holdup(0, inSync.size(), new TreeMap<>(), List.of());
     }
     boolean sealed = due != null && !due.results.isEmpty();
     Stream<NodeId> late =
@@ -277,7 +277,6 @@ public final class EpochDriver {
                 : epochs.stream().skip(1).findFirst().orElseThrow().unopened(workers);
     return new StallDetector.Holdup(
         overdueNanos,
-        due != null && sealed ? Math.min(overdueNanos, clock.nanos() - due.sealedNanos) : 0,
         inSync.size(),
         stragglers,
         deaf);
@@ -456,7 +455,6 @@ public final class EpochDriver {
           members.stream()
               .map(member -> requireNonNull(epoch.sealedBy(member, workers)).unpack())
               .toList();
-      epoch.sealedNanos = clock.nanos();
       epoch.workNanos =
           pacing.observe(
               epoch.closedNanos,

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.membership;
 
+import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.coordinator.state.CatalogRoom;
@@ -283,6 +284,13 @@ public final class NodeRegistry {
       Long theirs = status.ping().majorityNanos();
       return own != null && theirs != null && own - theirs > nanos;
     });
+  }
+
+  /** Returns the coordinators beside which this one's standstills stand out. */
+  List<NodeId> steadier() {
+    Heard<CoordinatorStatus> own = coordinators.get(network.self());
+    return votersWhose(status ->
+        own != null && SlowWorkers.standsOut(own.message.stoppedNanos(), status.stoppedNanos()));
   }
 
   private List<NodeId> votersWhose(Predicate<CoordinatorStatus> test) {

@@ -20,7 +20,6 @@ final class LeadMoves {
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
   private final Weights weights;
-  private final HighLatencyWorkers far;
 
   /** The inputs for which the last search found nothing to move. */
   private List<Object> levelFor = List.of();
@@ -29,9 +28,7 @@ final class LeadMoves {
       WorkerHeartbeats workers,
       LeavingNodes leavers,
       ReliableWorkers trust,
-      Weights weights,
-      HighLatencyWorkers far) {
-    this.far = far;
+      Weights weights) {
     this.workers = workers;
     this.leavers = leavers;
     this.trust = trust;
@@ -41,7 +38,7 @@ final class LeadMoves {
   /**
    * Returns the trusted workers that are fit to lead: members, and those that have all their
    * replicas and have warmed up. When all are cold alike, as after a power cut, that is not held
-   * against any. One that is far away is not fit.
+   * against any.
    */
   Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
     List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();
@@ -62,7 +59,6 @@ final class LeadMoves {
         ready.add(member.node());
       }
     }
-    ready.removeIf(far::isFar);
     return ready;
   }
 

@@ -24,9 +24,6 @@ public final class PlacementLimits {
   /** Lanes that work less than this share of the time have room for more. */
   public static final double ROOMY = 0.6;
 
-  /** A disk that is waited for this share of the time is saturated. */
-  public static final double SATURATED = 0.8;
-
   /** The weight that a worker starts with, the least that it keeps, and what a review adds. */
   public static final int WEIGHT_STEP = 10;
 
@@ -49,8 +46,8 @@ public final class PlacementLimits {
   /** A worker that has taken in no newer placement for this long cannot be given replicas. */
   public static final Duration DEAF = Duration.ofSeconds(5);
 
-  /** A worker whose reports have all been much later than the others' for this long is far away. */
-  public static final Duration FAR_AFTER = Duration.ofSeconds(3);
+  /** For so long after its start, a process still loads and compiles much of its code. */
+  public static final Duration YOUNG = Duration.ofSeconds(20);
 
   /** A worker that has been loading its replicas for this long is taken to hang, and to be down. */
   public static final Duration LONGEST_LOAD = Duration.ofMinutes(5);

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.runtime.Platform;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
@@ -46,7 +47,7 @@ public final class PlacementManager {
   private final LeadMoves leads;
   private final Reassignment rehoming;
   private final CatchingUpReplicas latecomers;
-  private final HighLatencyWorkers far;
+  private final SlowWorkers slow;
 
   /** The life of each node in sync that this generation's deltas have gone to. */
   private final Map<NodeId, Long> relied = new HashMap<>();
@@ -70,22 +71,21 @@ public final class PlacementManager {
   public record Formation(int shards, int workers, int groupedFrom) {}
 
   public PlacementManager(
-      Clock clock,
-      RandomGenerator random,
+      Platform platform,
       WorkerHeartbeats workers,
       LeavingNodes leavers,
       Formation formation,
       Placement placement) {
-    this.clock = clock;
-    this.random = random;
+    clock = platform.clock();
+    random = platform.newRandom();
     this.workers = workers;
     this.formation = formation;
     this.leavers = leavers;
     trust = new ReliableWorkers(clock, workers, leavers);
     weights = new Weights(placement.members());
-    far = new HighLatencyWorkers(clock, workers);
-    leads = new LeadMoves(workers, leavers, trust, weights, far);
-    rehoming = new Reassignment(clock, workers, leavers, trust, far);
+    slow = new SlowWorkers(platform, workers, trust);
+    leads = new LeadMoves(workers, leavers, trust, weights);
+    rehoming = new Reassignment(clock, workers, leavers, trust);
     latecomers = new CatchingUpReplicas(clock, workers, trust);
     grownNanos = clock.nanos();
     reviewedNanos = grownNanos;
@@ -111,12 +111,8 @@ public final class PlacementManager {
     return index;
   }
 
-  public boolean areMostWorkersFar() {
-    return far.areMostFar();
-  }
-
-  public boolean isFar(NodeId node) {
-    return far.isFar(node);
+  public SlowWorkers slow() {
+    return slow;
   }
 
   /** Returns whether a worker without replicas may yet be given some. */
@@ -191,7 +187,6 @@ public final class PlacementManager {
       Placement placement, CommittedEpoch latest, long proposedEpoch, boolean mayGrow) {
     long now = clock.nanos();
     Timings timings = placement.grid().timings();
-    far.observe(latest.epoch(), timings);
     if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
       review(placement, proposedEpoch, timings.isBehind(latest.lagMillis()));
@@ -205,20 +200,13 @@ public final class PlacementManager {
     return adjust(placement, proposedEpoch, grow);
   }
 
-  /**
-   * Applies the rule that moves work, leaves out a disk that cannot keep up, and waits for replicas
-   * that trail.
-   */
+  /** Applies the rule that moves work, and waits for replicas that trail. */
   private void review(Placement placement, long committedEpoch, boolean behind) {
     latecomers.review(placement, index(placement), committedEpoch);
     weights.review(
         leads.ready(placement, placement.shards()).stream()
             .collect(Collectors.toMap(node -> node, node -> workers.status(node).strain().busy())),
         behind);
-    // A disk that has been left out no longer makes ingest fall behind, but is still too slow.
-    workers.slowDisks().stream()
-        .filter(node -> behind || trust.wasWithdrawn(node))
-        .forEach(trust::withdraw);
   }
 
   /**
@@ -313,7 +301,7 @@ public final class PlacementManager {
             .anyMatch(node ->
                 !workers.known().contains(node)
                     || workers.isLoading(node)
-                    || (workers.isUp(node) && !workers.isPrompt(node)));
+                    || (trust.isTrusted(node) && !workers.isPrompt(node)));
   }
 
   private @Nullable Placement form(Stamp base) {

@@ -16,7 +16,7 @@ public final class Probation<K> {
   private final long firstNanos;
   private final Map<K, Term> terms = new HashMap<>();
 
-  private record Term(long endNanos, long lengthNanos) {}
+  private record Term(long startNanos, long endNanos, long lengthNanos) {}
 
   public Probation(Clock clock, Duration first) {
     this.clock = clock;
@@ -42,8 +42,30 @@ public final class Probation<K> {
           last == null
               ? firstNanos
               : Math.min(2 * last.lengthNanos, PlacementLimits.LONGEST_PROBATION.toNanos());
-      terms.put(offender, new Term(now + length, length));
+      terms.put(offender, new Term(applies(offender) ? now - served(offender).toNanos() : now, now + length, length));
     }
+  }
+
+  /** Has the running term count from now, and last at least half as long as the offence has. */
+  void prolong(K offender) {
+    Term term = terms.get(offender);
+    if (term != null && applies(offender)) {
+      long now = clock.nanos();
+      long length =
+          Math.clamp(
+              (now - term.startNanos) / 2,
+              term.lengthNanos,
+              PlacementLimits.LONGEST_PROBATION.toNanos());
+      terms.put(offender, new Term(term.startNanos, now + length, length));
+    }
+  }
+
+  /** Returns for how long the offender has been on probation without a break. */
+  Duration served(K offender) {
+    Term term = terms.get(offender);
+    return term != null && applies(offender)
+        ? Duration.ofNanos(clock.nanos() - term.startNanos)
+        : Duration.ZERO;
   }
 
   void pardon(K offender) {
@@ -52,12 +74,6 @@ public final class Probation<K> {
 
   public boolean applies(K offender) {
     return term(offender).isPositive();
-  }
-
-  /** Returns whether the offender has had a term lately, so that the next would be longer. */
-  boolean remembers(K offender) {
-    Term term = terms.get(offender);
-    return term != null && !hasLapsed(term);
   }
 
   private boolean hasLapsed(Term term) {

@@ -24,7 +24,6 @@ final class Reassignment {
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final ReliableWorkers trust;
-  private final HighLatencyWorkers far;
   private final Map<NodeId, Long> downSinceNanos = new HashMap<>();
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
@@ -46,9 +45,7 @@ final class Reassignment {
       Clock clock,
       WorkerHeartbeats workers,
       LeavingNodes leavers,
-      ReliableWorkers trust,
-      HighLatencyWorkers far) {
-    this.far = far;
+      ReliableWorkers trust) {
     this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
@@ -73,6 +70,14 @@ final class Reassignment {
       }
     }
     List<NodeId> usable = usable(placement);
+    // One that is left out keeps its replicas for a while, as one that is down does.
+    List<NodeId> relied = usable.stream().filter(node -> !trust.isLeftOut(node)).toList();
+    if (canHoldAll(relied, placement)) {
+      usable.stream()
+          .filter(node -> trust.isLeftOut(node) && replicas.assignedNodes().contains(node))
+          .forEach(awaited::add);
+      usable = relied;
+    }
     observe(usable);
     boolean nowhereElse =
         usable.size() < ShardPlacement.REPLICAS
@@ -126,10 +131,10 @@ final class Reassignment {
   private List<List<NodeId>> unblock(
       Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
-        node -> isPresent(node) || downNanos(node) < PlacementLimits.GATHER.toNanos();
+        node -> isPresent(node) ? usable.contains(node) || !trust.isLeftOut(node) : downNanos(node) < PlacementLimits.GATHER.toNanos();
     // A shard whose replicas were all put on one machine is settled, and blocked all the same.
     IntStream suspects =
-        replicas.lacksReplicas()
+        replicas.lacksReplicas() || replicas.inSyncNodes().stream().anyMatch(trust::isLeftOut)
             ? IntStream.range(0, placement.shards().size())
             : replicas.unsettled().stream();
     int[] blocked =
@@ -207,7 +212,7 @@ final class Reassignment {
   }
 
   /**
-   * Leaves out the workers that keep holding commits back or are far away, unless failures have
+   * Leaves out the workers that keep holding commits back, unless failures have
    * left too few others, and those that are to go, unless commits cannot do without them.
    */
   private List<NodeId> usable(Placement placement) {
@@ -216,10 +221,9 @@ final class Reassignment {
     List<NodeId> sound =
         staying.stream()
             .filter(node -> trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
-            .filter(node -> !far.hasBeenLateFor(node, PlacementLimits.REBUILD_AFTER))
+            .filter(node -> trust.leftOutFor(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
             .toList();
-    if (sound.size() >= placement.shards().getFirst().permanent().size()
-        && placement.redundancy().isMetBy(sound)) {
+    if (canHoldAll(sound, placement)) {
       return sound;
     }
     return placement.redundancy().isMetBy(staying)
@@ -227,6 +231,11 @@ final class Reassignment {
         : up.stream()
             .filter(node -> !leavers.isRemoved(node) || placement.addresses().containsKey(node))
             .toList();
+  }
+
+  private static boolean canHoldAll(List<NodeId> nodes, Placement placement) {
+    return nodes.size() >= placement.shards().getFirst().permanent().size()
+        && placement.redundancy().isMetBy(nodes);
   }
 
   private void observe(List<NodeId> usable) {

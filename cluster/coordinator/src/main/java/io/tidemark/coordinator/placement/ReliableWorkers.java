@@ -1,5 +1,10 @@
 package io.tidemark.coordinator.placement;
 
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tidemark.runtime.Clock;
@@ -13,10 +18,13 @@ import java.util.stream.Stream;
  * their replicas unless they must. A restart gives a worker a new chance.
  */
 public final class ReliableWorkers {
+  private static final Logger LOG = LoggerFactory.getLogger(ReliableWorkers.class);
+
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final Probation<Life> probation;
   private final Clock clock;
+  private final Map<NodeId, String> causes = new HashMap<>();
   private Set<NodeId> cutOff = Set.of();
   private Set<NodeId> besideCut = Set.of();
   private long cutSeenNanos;
@@ -31,9 +39,25 @@ public final class ReliableWorkers {
   }
 
   /** Stops relying on a node that is up but holds commits back. */
-  public void withdraw(NodeId node) {
-    if (workers.isUp(node)) {
+  public void withdraw(NodeId node, String cause) {
+    if (isLeftOut(node)) {
+      prolong(node);
+    } else if (workers.isUp(node)) {
+      noteCause(node, cause);
       probation.impose(life(node));
+    }
+  }
+
+  /** Keeps out a node whose trouble goes on. */
+  void prolong(NodeId node) {
+    probation.prolong(life(node));
+    workers.endLeniency(node);
+  }
+
+  private void noteCause(NodeId node, String cause) {
+    if (!isLeftOut(node)) {
+      LOG.warn("{} is left out, because {}", node, cause);
+      causes.put(node, cause);
     }
   }
 
@@ -49,7 +73,10 @@ public final class ReliableWorkers {
 
   /** Keeps the smaller side from coming back while a cut lasts. */
   public void keepOut(CutSurvey.Sides cut) {
-    cut.smaller().stream().filter(workers::isUp).map(this::life).forEach(probation::renew);
+    for (NodeId node : cut.smaller().stream().filter(workers::isUp).toList()) {
+      noteCause(node, "it is cut off from other workers");
+      probation.renew(life(node));
+    }
     cutOff = Set.copyOf(cut.smaller());
     besideCut = Stream.concat(cutOff.stream(), cut.larger().stream()).collect(toUnmodifiableSet());
     cutSeenNanos = clock.nanos();
@@ -74,9 +101,19 @@ public final class ReliableWorkers {
     return workers.isUp(node) && !leavers.isStopping(node) && !probation.applies(life(node));
   }
 
-  /** Returns whether a node that is up has been on probation lately. */
-  boolean wasWithdrawn(NodeId node) {
-    return probation.remembers(life(node));
+  /** Returns whether a node is up, and on probation. */
+  public boolean isLeftOut(NodeId node) {
+    return workers.isUp(node) && probation.applies(life(node));
+  }
+
+  /** Returns null unless the node is left out. */
+  public @Nullable String whyLeftOut(NodeId node) {
+    return isLeftOut(node) ? causes.get(node) : null;
+  }
+
+  /** Returns for how long the node has been left out without a break, or zero. */
+  public Duration leftOutFor(NodeId node) {
+    return workers.isUp(node) ? probation.served(life(node)) : Duration.ZERO;
   }
 
   /** Returns how long the node's present probation is, or zero. */

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Decides what to do about an overdue commit although every node's heartbeat arrives. A node is
+ * Decides when to give up on a commit that does not come, although every node's heartbeat arrives and {@link SlowWorkers} has not helped. A node is
  * blamed only if the evidence points at it and not at most of the others too.
  */
 public final class StallDetector {
@@ -47,14 +47,12 @@ public final class StallDetector {
   /**
    * What the next commit waits for.
    *
-   * @param sealedNanos for how long all members have been done with it, or 0
    * @param nodes how many nodes it needs
    * @param stragglers those that owe their part, each with those that it waits for in turn
    * @param deaf those whose reports show that the leader's messages do not reach them
    */
   public record Holdup(
       long overdueNanos,
-      long sealedNanos,
       int nodes,
       SortedMap<NodeId, Wait> stragglers,
       List<NodeId> deaf) {
@@ -63,12 +61,19 @@ public final class StallDetector {
       SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
       believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
       return new Holdup(
-          overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+          overdueNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
     }
 
     Holdup without(long excusedNanos) {
-      long left = overdueNanos - excusedNanos;
-      return new Holdup(left, Math.min(left, sealedNanos), nodes, stragglers, deaf);
+      return new Holdup(overdueNanos - excusedNanos, nodes, stragglers, deaf);
+    }
+
+    /** Returns the stragglers that wait for no other. */
+    List<NodeId> atWork() {
+      return stragglers.entrySet().stream()
+          .filter(straggler -> straggler.getValue().nodes().isEmpty())
+          .map(Map.Entry::getKey)
+          .toList();
     }
 
     boolean isMinority(Collection<NodeId> some) {
@@ -76,13 +81,8 @@ public final class StallDetector {
     }
   }
 
-  /**
-   * What to do.
-   *
-   * @param culprits the nodes to stop relying on
-   * @param rollBack whether the uncommitted epochs cannot be finished without them
-   */
-  public record Verdict(List<NodeId> culprits, boolean rollBack) {}
+  /** The uncommitted epochs are to roll back, and these nodes are no longer to be relied on. */
+  public record Verdict(List<NodeId> culprits) {}
 
   public StallDetector(Clock clock) {
     this.clock = clock;
@@ -110,8 +110,8 @@ public final class StallDetector {
     excusedNanos = overdueNanos;
   }
 
-  /** Returns how long a commit may wait for a message or a replica. */
-  public long patienceNanos(Timings timings) {
+  /** Returns how long a commit may wait for a message. */
+  long patienceNanos(Timings timings) {
     return Math.max(
         Math.min(
             timings.silence().toNanos() << rollbacks,
@@ -119,23 +119,15 @@ public final class StallDetector {
         PlacementLimits.OUTLIER * usualNanos);
   }
 
-  /**
-   * Judges the holdup, which the caller reports at every check.
-   *
-   * @param isTrusted false for a node that has been left out already
-   */
-  public Optional<Verdict> judge(Holdup whole, Timings timings, Predicate<NodeId> isTrusted) {
+  /** Judges the holdup, which the caller reports at every check. */
+  public Optional<Verdict> judge(Holdup whole, Timings timings) {
     excusedNanos = Math.min(excusedNanos, whole.overdueNanos);
     Holdup holdup = whole.without(excusedNanos);
     long patienceNanos = patienceNanos(timings);
-    List<NodeId> late = List.copyOf(holdup.stragglers.keySet());
-    List<NodeId> atWork =
-        late.stream()
-            .filter(node -> requireNonNull(holdup.stragglers.get(node)).nodes().isEmpty())
-            .toList();
+    List<NodeId> atWork = holdup.atWork();
     boolean hasMoved = !judgedWaits.isEmpty() && !judgedWaits.equals(holdup.stragglers);
     judgedWaits = holdup.stragglers;
-    if (late.isEmpty() || !atWork.isEmpty() || hasMoved) {
+    if (holdup.stragglers.isEmpty() || !atWork.isEmpty() || hasMoved) {
       quietSinceNanos = clock.nanos();
     }
     long passedNanos = Math.max(0, holdup.overdueNanos - judgedOverdueNanos);
@@ -146,11 +138,6 @@ public final class StallDetector {
     if (holdup.isMinority(holdup.deaf)
         && deafChecks * timings.check().toNanos() > timings.deafNanos()) {
       return rollBack(holdup.deaf);
-    }
-    if (holdup.sealedNanos > patienceNanos
-        && holdup.isMinority(atWork)
-        && atWork.stream().anyMatch(isTrusted)) {
-      return Optional.of(new Verdict(atWork, false));
     }
     if (atWork.isEmpty()) {
       if (Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) <= patienceNanos) {
@@ -163,12 +150,11 @@ public final class StallDetector {
     }
     long limitNanos = Math.max(patienceNanos, PlacementLimits.WORK_PATIENCE.toNanos() << rollbacks);
     if (holdup.isMinority(atWork)) {
-      boolean knownSick = holdup.sealedNanos == 0 && atWork.stream().noneMatch(isTrusted);
       // When all are short of CPU time, they take turns at being the last.
       boolean standsOut =
           atWork.stream().anyMatch(node -> 4 * workedNanos.getOrDefault(node, 0L) > 3 * limitNanos);
       return holdup.overdueNanos
-              > (knownSick ? patienceNanos : standsOut ? limitNanos : 2 * limitNanos)
+              > (standsOut ? limitNanos : 2 * limitNanos)
           ? rollBack(atWork)
           : Optional.empty();
     }
@@ -188,7 +174,7 @@ public final class StallDetector {
     blamed = !culprits.isEmpty();
     rollbacks = Math.min(PlacementLimits.MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();
-    return Optional.of(new Verdict(culprits, true));
+    return Optional.of(new Verdict(culprits));
   }
 
   /**

@@ -8,14 +8,26 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The one rule that moves work. A worker's weight sets its share of leads and partitions. While
- * ingest is behind, a worker that is clearly busier than the median loses weight. Any other gains a
- * step at each review for as long as it has room. That eases in a process whose code is still cold,
- * relieves a slow or hot one, and gives the work back afterwards.
+ * The one rule that moves work. A worker's weight sets its share of leads and partitions. It
+ * remembers at which weight each worker is as busy as the median. While ingest is behind, one that
+ * is clearly busier falls towards that weight. Any other gains a step at each review, as far as it
+ * would not then stand out. That eases in a process whose code is still cold, relieves a slow or hot
+ * one, and gives the work back afterwards.
  */
 final class Weights {
+  /** How much of the past a review keeps, as the lanes' measure of how busy they are does. */
+  private static final double FADING = 0.6;
 
   private final Map<NodeId, Integer> weights = new HashMap<>();
+  private final Map<NodeId, Speed> speeds = new HashMap<>();
+
+  /**
+   * What is remembered of a worker.
+   *
+   * @param felt the weight that its lanes show by now
+   * @param fair the weight at which it would be as busy as the median
+   */
+  private record Speed(double felt, double fair) {}
 
   Weights(List<Member> members) {
     members.forEach(member -> weights.put(member.node(), member.weight()));
@@ -28,6 +40,7 @@ final class Weights {
   /** Has all other workers start again from the first step. */
   void keepOnly(Collection<NodeId> workers) {
     weights.keySet().retainAll(workers);
+    speeds.keySet().retainAll(workers);
   }
 
   /** Gives workers a full share at once, because there are no others to ease them in. */
@@ -46,24 +59,35 @@ final class Weights {
       return;
     }
     double median = median(busy.values());
-    busy.forEach((node, own) -> weights.put(node, next(of(node), own, median, behind)));
+    busy.forEach((node, own) -> weights.put(node, next(node, own, median, behind)));
     // Only the ratios count, and a full weight should mean a full share.
     int highest = weights.values().stream().max(Integer::compare).orElseThrow();
     weights.replaceAll((_, weight) -> weight * Member.FULL_WEIGHT / highest);
   }
 
-  private static int next(int weight, double busy, double median, boolean behind) {
-    boolean standsOut = busy > Math.max(PlacementLimits.ROOMY, PlacementLimits.UNEQUAL * median);
-    if (standsOut && behind) {
-      double kept = Math.max(1 - PlacementLimits.DEEPEST_CUT, Math.sqrt(median / busy));
-      return Math.max(PlacementLimits.WEIGHT_STEP, (int) (weight * kept));
+  private int next(NodeId node, double busy, double median, boolean behind) {
+    int weight = of(node);
+    Speed last = speeds.get(node);
+    double felt = last == null ? weight : fade(last.felt, weight);
+    double ratio = median / Math.max(busy, median / Member.FULL_WEIGHT);
+    double fair = Math.min(2 * Member.FULL_WEIGHT, median == 0 ? felt : felt * ratio);
+    fair = last == null ? fair : fade(last.fair, fair);
+    speeds.put(node, new Speed(felt, fair));
+    double limit = Math.max(PlacementLimits.ROOMY, PlacementLimits.UNEQUAL * median);
+    if (busy > limit) {
+      double kept = Math.clamp(fair, (1 - PlacementLimits.DEEPEST_CUT) * weight, weight);
+      return behind ? Math.max(PlacementLimits.WEIGHT_STEP, (int) kept) : weight;
     }
-    boolean hasRoom = behind ? busy <= median : !standsOut;
-    return hasRoom ? Math.min(Member.FULL_WEIGHT, weight + PlacementLimits.WEIGHT_STEP) : weight;
+    int raised = Math.min(Member.FULL_WEIGHT, weight + PlacementLimits.WEIGHT_STEP);
+    return raised * median <= fair * limit ? raised : weight;
+  }
+
+  private static double fade(double old, double now) {
+    return FADING * old + (1 - FADING) * now;
   }
 
   /** Of two in the middle it takes the lower, so that one of two workers can stand out. */
-  static double median(Collection<Double> values) {
+  static <T extends Comparable<T>> T median(Collection<T> values) {
     return values.stream().sorted().skip((values.size() - 1) / 2).findFirst().orElseThrow();
   }
 }

@@ -47,6 +47,10 @@ public final class WorkerHeartbeats {
   /** The epoch that was open when each restarted worker was first heard. */
   private final Map<NodeId, Stamp> openAtRestart = new HashMap<>();
 
+  /** When each worker was last heard after a long silence, of its own or of this coordinator's. */
+  private final Map<NodeId, Long> wokenNanos = new HashMap<>();
+
+  private long excusedNanos;
   private @Nullable NodeId sequencer;
 
   /** The newest epoch in which some worker does not rest. */
@@ -61,6 +65,7 @@ public final class WorkerHeartbeats {
     this.clock = clock;
     this.network = network;
     diskHogs = new DiskHogs(clock);
+    excusedNanos = clock.nanos();
   }
 
   /** Names the relations for which no source waits, since they give way if a disk stays short. */
@@ -116,6 +121,7 @@ public final class WorkerHeartbeats {
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now, now));
       silenceBudget.forget(node::equals);
+      wokenNanos.remove(node);
       if (last != null) {
         openAtRestart.put(node, busy);
       }
@@ -123,6 +129,9 @@ public final class WorkerHeartbeats {
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
       silenceBudget.heard(node, silentNanos, timings);
+      if (silentNanos >= timings.silence().toNanos()) {
+        wokenNanos.put(node, now);
+      }
       boolean wasOnlyLate =
           silentNanos >= timings.silence().toNanos()
               && silentNanos < PlacementLimits.FALSE_ALARM_NANOS;
@@ -139,6 +148,7 @@ public final class WorkerHeartbeats {
 
   /** Does not count a stretch in which this coordinator stood still against anyone. */
   public void excuse(long nanos) {
+    excusedNanos = nanos >= timings.silence().toNanos() ? clock.nanos() : excusedNanos;
     heard.replaceAll((_, last) ->
         new Heard(
             last.status,
@@ -153,6 +163,45 @@ public final class WorkerHeartbeats {
     silenceBudget.forget(gone);
     heard.keySet().retainAll(known);
     beforeFault.keySet().retainAll(known);
+    wokenNanos.keySet().retainAll(known);
+  }
+
+  /** Gives a worker that has turned out to be slower than the others no longer to report. */
+  void endLeniency(NodeId node) {
+    heard.computeIfPresent(
+        node,
+        (_, last) -> new Heard(last.status, last.direct, last.atNanos, last.atNanos, last.firstNanos));
+  }
+
+  /**
+   * Returns whether the reports on a worker can be compared with the others'. Around a long silence
+   * they only tell of that.
+   */
+  boolean isSteady(NodeId node) {
+    long now = clock.nanos();
+    return now - requireNonNull(heard.get(node)).atNanos < timings.silence().toNanos()
+        && !hasJustWoken(node)
+        && hasBeenAwake();
+  }
+
+  /** Returns false just after this coordinator has stood still for long. */
+  boolean hasBeenAwake() {
+    return clock.nanos() - excusedNanos > settlingNanos();
+  }
+
+  boolean hasJustWoken(NodeId node) {
+    Long woken = wokenNanos.get(node);
+    return woken != null && clock.nanos() - woken <= settlingNanos();
+  }
+
+  private long settlingNanos() {
+    return 2 * timings.late().toNanos() + timings.roundTrip().toNanos();
+  }
+
+  /** Returns whether a worker's process, or this coordinator's, has only just started. */
+  boolean isYoung(NodeId node) {
+    return clock.nanos() - requireNonNull(heard.get(node)).firstNanos
+        < PlacementLimits.YOUNG.toNanos();
   }
 
   public Set<NodeId> known() {
@@ -249,18 +298,6 @@ public final class WorkerHeartbeats {
         && status(node).loading()
         && clock.nanos() - requireNonNull(heard.get(node)).firstNanos
             < PlacementLimits.LONGEST_LOAD.toNanos();
-  }
-
-  /**
-   * Returns the workers that wait for their disks nearly all the time, while most others do not.
-   */
-  List<NodeId> slowDisks() {
-    List<NodeId> up = up();
-    Function<NodeId, Double> syncing = node -> status(node).strain().syncing();
-    double usual = up.isEmpty() ? 0 : Weights.median(up.stream().map(syncing).toList());
-    return up.stream()
-        .filter(node -> syncing.apply(node) > Math.max(PlacementLimits.SATURATED, 2 * usual))
-        .toList();
   }
 
   /** Returns the worst of each figure over the workers that are up. */

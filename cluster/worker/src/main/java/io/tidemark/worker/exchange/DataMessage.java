@@ -36,6 +36,14 @@ public sealed interface DataMessage {
   /** Asks for those that have not arrived. */
   record Missing(Stamp stamp, BitSet numbers) implements DataMessage {}
 
+  /** Times a link. It belongs to no generation, and its answer repeats the asker's clock. */
+  record Ping(long dueNanos, boolean isAnswer) implements DataMessage {
+    @Override
+    public Stamp stamp() {
+      return Stamp.ORIGIN;
+    }
+  }
+
   /** One hop of one stage's output. */
   record Leg(Stamp stamp, int stage, int hop) {}
 

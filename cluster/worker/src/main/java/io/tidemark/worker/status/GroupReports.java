@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * The reports that a relay has gathered. They go on as soon as the last worker of the group has
- * taken a step that a commit waits for, and otherwise after a while. It belongs to the control
+ * taken a step that a commit waits for, soon after any other has, and otherwise after a while. It belongs to the control
  * loop.
  */
 final class GroupReports {
@@ -46,8 +46,10 @@ final class GroupReports {
   }
 
   void add(NodeId worker, ToWorker.Report report) {
-    boolean isFirst = report.news() ? !hasNews : gathered.isEmpty();
-    hasNews |= report.news();
+    Heard last = group.get(worker);
+    boolean isNews = report.news() || (last != null && report.progress().passes(last.progress));
+    boolean isFirst = isNews ? !hasNews : gathered.isEmpty();
+    hasNews |= isNews;
     gathered.put(
         new Subject(worker, report.status().getClass()),
         new ToCoordinator.Signed(worker, report.status()));
@@ -55,7 +57,7 @@ final class GroupReports {
     if (advancesGroup(worker, report.progress())) {
       passOn(current);
     } else if (isFirst) {
-      control.schedule(report.news() ? GATHER_NEWS : GATHER_OTHERS, () -> passOn(current));
+      control.schedule(isNews ? GATHER_NEWS : GATHER_OTHERS, () -> passOn(current));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.worker.status;
 
+import io.tidemark.protocol.LinkProbes;
+import io.tidemark.runtime.Standstills;
+import io.tidemark.runtime.Platform;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
@@ -43,6 +46,8 @@ public final class StatusReports {
   private final CoordinatorLink uplink;
   private final WorkerSettings settings;
   private final Utilisation utilisation;
+  private final Standstills standstills;
+  private final LinkProbes links;
   private final Supplier<Standing> standing;
   private final Ticker beats;
   private final long startedMillis;
@@ -76,13 +81,16 @@ public final class StatusReports {
       ToCoordinator.Work work) {}
 
   public StatusReports(
-      Clock clock,
+      Platform platform,
       Loop control,
       CoordinatorLink uplink,
       WorkerSettings settings,
       Utilisation utilisation,
+      LinkProbes links,
       Supplier<Standing> standing) {
-    this.clock = clock;
+    clock = platform.clock();
+    standstills = new Standstills(platform);
+    this.links = links;
     this.control = control;
     this.uplink = uplink;
     this.settings = settings;
@@ -133,6 +141,9 @@ public final class StatusReports {
                 .heartbeat()
                 .plus(now.work().resting() ? timings.restingPause() : Duration.ZERO);
     beats.within(heartbeat);
+    if (placement.version() > 0 && !now.work().resting()) {
+      standstills.watch();
+    }
     uplink.send(new ToWorker.Report(status(now), news && !hasAdvanced, progress));
   }
 
@@ -159,6 +170,8 @@ public final class StatusReports {
         settings.zone(),
         now.fault(),
         strain(now.isSpare() ? null : now.store()),
+        new ToCoordinator.Delays(
+            standstills.nanos(), utilisation.overdueSyncNanos(), links.heldNanos()),
         now.cold(),
         now.store() == null && now.fault() == null,
         now.placement().version(),
@@ -172,10 +185,9 @@ public final class StatusReports {
   }
 
   private ToCoordinator.Strain strain(@Nullable Store store) {
-    Utilisation.Sample busy = utilisation.sample();
     return new ToCoordinator.Strain(
-        busy.lanes(),
-        busy.disk(),
+        utilisation.sample(),
+        0,
         store == null ? 0 : store.pressure(),
         store == null ? 1 : store.freeDiskShare(),
         store == null ? Long.MAX_VALUE : store.freeDiskBytes(),

@@ -1,5 +1,6 @@
 package io.tidemark.worker.status;
 
+import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Measures how busy the lanes and the disk have been in the last few seconds. */
 public final class Utilisation {
   private static final double MEMORY_NANOS = 2e9;
+  private static final Duration SYNC_ALLOWANCE = Duration.ofMillis(100);
 
   private final Clock clock;
   private final AtomicLong busyNanos = new AtomicLong();
@@ -17,13 +19,11 @@ public final class Utilisation {
   private int loops;
   private long sampledNanos;
   private volatile double share;
-  private int syncs;
-  private long syncsCountedNanos;
-  private long syncingNanos;
-  private double syncingShare;
+  private final HeldTime syncs;
 
   public Utilisation(Clock clock) {
     this.clock = clock;
+    syncs = new HeldTime(clock);
     this.sampledNanos = clock.nanos();
   }
 
@@ -43,10 +43,15 @@ public final class Utilisation {
     };
   }
 
-  /** Counts the time until a sync ends. Time in which several are running counts once. */
+  /** Counts the time for which a sync is overdue. */
   public <T> CompletableFuture<T> measure(CompletableFuture<T> sync) {
-    countSyncs(1);
-    return sync.whenComplete((_, _) -> countSyncs(-1));
+    long due = syncs.begin(SYNC_ALLOWANCE);
+    return sync.whenComplete((_, _) -> syncs.end(due));
+  }
+
+  /** See {@link HeldTime#nanos}. */
+  long overdueSyncNanos() {
+    return syncs.nanos();
   }
 
   /** Returns how many lanes are in a task right now, whether or not they have a CPU. */
@@ -54,31 +59,19 @@ public final class Utilisation {
     return busyLanes.get();
   }
 
-  /** Shares of the time, between 0 and about 1. */
-  public record Sample(double lanes, double disk) {}
-
-  public synchronized Sample sample() {
-    countSyncs(0);
+  /** Returns the share of their time that the lanes work, between 0 and about 1. */
+  public synchronized double sample() {
     long elapsedNanos = clock.nanos() - sampledNanos;
     sampledNanos += elapsedNanos;
     share =
         (share * MEMORY_NANOS + (double) busyNanos.getAndSet(0) / loops)
             / (MEMORY_NANOS + elapsedNanos);
-    syncingShare = (syncingShare * MEMORY_NANOS + syncingNanos) / (MEMORY_NANOS + elapsedNanos);
-    syncingNanos = 0;
-    return new Sample(share, syncingShare);
+    return share;
   }
 
   /** Returns how busy the lanes were at the last sample. */
   public int lanesPercent() {
     return (int) (100 * share);
-  }
-
-  private synchronized void countSyncs(int change) {
-    long nanos = clock.nanos();
-    syncingNanos += syncs > 0 ? nanos - syncsCountedNanos : 0;
-    syncsCountedNanos = nanos;
-    syncs += change;
   }
 
   private Runnable timed(Runnable task) {

@@ -1,0 +1,254 @@
+package io.tidemark.coordinator.placement;
+
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.protocol.LinkProbes;
+import io.tidemark.coordinator.placement.StallDetector.Holdup;
+import java.util.Optional;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Platform;
+import io.tidemark.protocol.ToCoordinator.Delays;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.HeldTime;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one rule that leaves out a worker which half works. While commits are late, it names one
+ * whose machine, disk or links have kept the epochs waiting far longer than the median worker's.
+ * Time spent on work never counts, since the work would only move along.
+ *
+ * <p>It goes by the workers' latest {@link Delays}, so a new leader comes to the same verdict at once. It only withdraws trust: {@link RecoveryRules} still says which replicas a commit needs.
+ */
+public final class SlowWorkers {
+  /** More than one spell can add up to, so that a single pause names nobody. */
+  private static final long NAMED_NANOS = HeldTime.SPELL_NANOS * 3 / 2;
+
+  /** One spell is enough to keep out a worker that is out. */
+  private static final long KEPT_OUT_NANOS = NAMED_NANOS / 2;
+
+  private static final int OUT_ONE_IN = 8;
+
+  private final Clock clock;
+  private final Network network;
+  private final WorkerHeartbeats workers;
+  private final ReliableWorkers trust;
+
+  /** The leader's own, which carry the barriers and the reports. */
+  private final LinkProbes links;
+
+  private long lateNanos;
+
+  /** What speaks against one worker. */
+  private static final class Charge {
+    final NodeId node;
+    final Delays own;
+    @Nullable NodeId peer;
+    long linkNanos;
+
+    /** Of the two ends of a link, the one with more against it is at fault. */
+    long totalNanos;
+
+    Charge(NodeId node, Delays own) {
+      this.node = node;
+      this.own = own;
+      totalNanos = own.stoppedNanos() + own.syncNanos();
+    }
+
+    void addLink(NodeId other, long nanos) {
+      totalNanos += nanos;
+      if (nanos > linkNanos) {
+        linkNanos = nanos;
+        peer = other;
+      }
+    }
+
+    long nanos() {
+      return Math.max(linkNanos, Math.max(own.stoppedNanos(), own.syncNanos()));
+    }
+
+    /** A stop holds up syncs and pings too. */
+    String cause() {
+      return 2 * own.stoppedNanos() >= nanos()
+          ? "its process keeps standing still"
+          : own.syncNanos() >= linkNanos ? "its disk is slow" : "its link to " + peer + " is slow";
+    }
+  }
+
+  SlowWorkers(Platform platform, WorkerHeartbeats workers, ReliableWorkers trust) {
+    clock = platform.clock();
+    network = platform.network();
+    links = new LinkProbes(platform, Channel.WORKER, ToWorker.Ping::new);
+    this.workers = workers;
+    this.trust = trust;
+    lateNanos = clock.nanos();
+  }
+
+  /** Notes that a commit is late. Delays that hold nothing back cost no shard a replica. */
+  public void commitIsLate() {
+    lateNanos = clock.nanos();
+  }
+
+  public boolean areCommitsLate() {
+    return clock.nanos() - lateNanos < HeldTime.WINDOW_NANOS;
+  }
+
+  /** Takes a worker's answer to a ping. */
+  public void answered(NodeId worker, long dueNanos) {
+    links.answered(worker, dueNanos);
+  }
+
+  /**
+   * Applies the rule once. It is called at each of the leader's checks.
+   *
+   * @param holdup what the next commit waits for, unless no generation runs
+   */
+  public void review(
+      Placement placement, ReplicaIndex replicas, CommittedEpoch latest, Optional<Holdup> holdup) {
+    Timings timings = placement.grid().timings();
+    if (holdup.isEmpty()
+        || holdup.get().overdueNanos() > timings.lateCommitNanos()
+        || timings.isBehind(latest.lagMillis())) {
+      commitIsLate();
+    }
+    links.tick(
+        holdup
+            .filter(due -> due.overdueNanos() > timings.roundTrip().toNanos())
+            .map(Holdup::atWork)
+            .orElse(List.of()),
+        placement);
+    SortedMap<NodeId, Delays> reports = new TreeMap<>();
+    for (NodeId node : workers.up()) {
+      if (workers.isSteady(node)) {
+        reports.put(node, workers.status(node).delays());
+      } else if (workers.hasJustWoken(node) && !replicas.inSync().containsKey(node)) {
+        trust.withdraw(node, "it fell silent");
+      }
+    }
+    if (workers.isUp(network.self()) ? reports.containsKey(network.self()) : workers.hasBeenAwake()) {
+      Delays own = reports.getOrDefault(network.self(), Delays.NONE);
+      SortedMap<NodeId, Long> all = links.heldNanos();
+      own.linkNanos().forEach((peer, nanos) -> all.merge(peer, nanos, Math::max));
+      reports.put(network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), all));
+    }
+    while (leaveOutWorst(reports, replicas)) {
+      // Its links then count against it alone.
+    }
+  }
+
+  /** Returns whether a delay stands out against what is usual. */
+  public static boolean standsOut(long nanos, long usualNanos) {
+    return nanos > NAMED_NANOS + 2 * usualNanos;
+  }
+
+  private boolean leaveOutWorst(SortedMap<NodeId, Delays> reports, ReplicaIndex replicas) {
+    List<Charge> suspects = new ArrayList<>();
+    for (Charge charge : charges(reports)) {
+      if (charge.nanos() <= KEPT_OUT_NANOS) {
+        continue;
+      }
+      if (trust.isLeftOut(charge.node)) {
+        if (charge.nanos() > KEPT_OUT_NANOS + 2 * usualNanos(reports, charge.node)) {
+          trust.prolong(charge.node);
+        }
+      } else if (areCommitsLate() || !replicas.inSync().containsKey(charge.node)) {
+        suspects.add(charge);
+      }
+    }
+    Charge worst =
+        suspects.stream()
+            .max(
+                Comparator.<Charge>comparingLong(charge -> charge.totalNanos)
+                    // To replace the coordinators' leader costs more.
+                    .thenComparing(charge -> !charge.node.equals(network.self())))
+            .orElse(null);
+    // A leader that is no worker can only hand its lead on.
+    if (worst == null
+        || !workers.isUp(worst.node)
+        || !standsOut(worst.nanos() / doubt(worst.node), usualNanos(reports, worst.node))
+        || !canSpare(worst.node)) {
+      return false;
+    }
+    trust.withdraw(worst.node, worst.cause());
+    return true;
+  }
+
+  /** Code that is cold, and processors that all share, delay one worker after another. */
+  private int doubt(NodeId node) {
+    return workers.isYoung(node) || network.isShortOfCpu() ? 2 : 1;
+  }
+
+  /** A link counts against an end only while the other is relied on. */
+  private Collection<Charge> charges(SortedMap<NodeId, Delays> reports) {
+    SortedMap<NodeId, Charge> charges = new TreeMap<>();
+    reports.forEach((node, delays) -> charges.put(node, new Charge(node, delays)));
+    for (Charge one : charges.values()) {
+      one.own
+          .linkNanos()
+          .forEach((peer, nanos) -> {
+            Charge other = charges.get(peer);
+            if (other != null && nanos > 0) {
+              one.addLink(peer, trust.isLeftOut(peer) ? 0 : nanos);
+              other.addLink(one.node, trust.isLeftOut(one.node) ? 0 : nanos);
+            }
+          });
+    }
+    return charges.values();
+  }
+
+  /** Returns the median worker's delay, as it would be without the suspect. */
+  private long usualNanos(SortedMap<NodeId, Delays> reports, NodeId suspect) {
+    Map<NodeId, Delays> others = new HashMap<>(reports);
+    others.keySet().removeIf(node -> node.equals(suspect) || trust.isLeftOut(node));
+    List<Long> delays = new ArrayList<>();
+    for (Delays own : others.values()) {
+      List<Long> links =
+          own.linkNanos().entrySet().stream()
+              .filter(link -> others.containsKey(link.getKey()))
+              .map(Map.Entry::getValue)
+              .toList();
+      delays.add(
+          Math.max(
+              Math.max(own.stoppedNanos(), own.syncNanos()),
+              links.isEmpty() ? 0 : Weights.median(links)));
+    }
+    return delays.isEmpty() ? HeldTime.WINDOW_NANOS : Weights.median(delays);
+  }
+
+  /**
+   * The others must do the work, so one machine in eight may be out, or two of at least five, or
+   * one. Where all share a machine, workers are counted instead.
+   */
+  private boolean canSpare(NodeId node) {
+    List<NodeId> up = workers.up();
+    boolean oneMachine = up.stream().map(this::machineOf).distinct().count() == 1;
+    Map<String, List<NodeId>> machines =
+        up.stream().collect(Collectors.groupingBy(oneMachine ? NodeId::name : this::machineOf));
+    Set<String> out =
+        machines.entrySet().stream()
+            .filter(each ->
+                each.getValue().contains(node)
+                    || each.getValue().stream().anyMatch(trust::isLeftOut))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    int count = machines.size();
+    return out.size() <= Math.max(count / OUT_ONE_IN, Math.clamp((count - 1) / 2, 1, 2));
+  }
+
+  private String machineOf(NodeId node) {
+    return workers.status(node).machine();
+  }
+}

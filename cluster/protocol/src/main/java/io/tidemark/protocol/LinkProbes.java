@@ -1,0 +1,96 @@
+package io.tidemark.protocol;
+
+import io.tidemark.runtime.Platform;
+import java.util.function.LongFunction;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.HeldTime;
+import io.tidemark.runtime.Network;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Pings the peers that a late epoch waits for. A ping queues behind the epoch's messages, and is
+ * answered at once however much the peer's lanes have to do. So it tells a slow link or a stopped
+ * machine from a hot key. A peer that was slow is pinged until it no longer is. It belongs to its
+ * owner's loop.
+ */
+public final class LinkProbes {
+  private static final int MOST_AWAITED = 2;
+
+  /** Others make up this number, to show what is usual. */
+  private static final int LEAST_PEERS = 4;
+
+  private static final int MOST_PEERS = 8;
+
+  /** A peer that has not answered for so long is down or cut off, which others deal with. */
+  private static final long GIVE_UP_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Network network;
+  private final Clock clock;
+  private final Channel channel;
+  private final LongFunction<Object> ping;
+  private final SortedMap<NodeId, Peer> peers = new TreeMap<>();
+
+  private final class Peer {
+    final HeldTime held = new HeldTime(clock);
+    long answeredNanos = clock.nanos();
+    long awaitedNanos = answeredNanos;
+  }
+
+  /** Takes the channel to measure, and what makes a ping of the number that its answer repeats. */
+  public LinkProbes(Platform platform, Channel channel, LongFunction<Object> ping) {
+    network = platform.network();
+    clock = platform.clock();
+    this.channel = channel;
+    this.ping = ping;
+  }
+
+  /** Sends the next pings, given whom a late epoch waits for. */
+  public void tick(List<NodeId> awaited, Placement placement) {
+    long now = clock.nanos();
+    peers
+        .entrySet()
+        .removeIf(entry -> {
+          Peer peer = entry.getValue();
+          return network.isUnreachable(entry.getKey(), channel)
+              || now - peer.answeredNanos > GIVE_UP_NANOS
+              || (now - peer.awaitedNanos > HeldTime.WINDOW_NANOS && peer.held.nanos() == 0);
+        });
+    awaited.stream().limit(MOST_AWAITED).forEach(node -> watch(node, MOST_PEERS));
+    if (!awaited.isEmpty() && peers.size() < LEAST_PEERS) {
+      List<NodeId> members = placement.memberNodes();
+      int own = members.indexOf(network.self());
+      for (int i = 1; i <= Math.min(members.size(), LEAST_PEERS); i++) {
+        watch(members.get((own + i) % members.size()), LEAST_PEERS);
+      }
+    }
+    Duration allowance = placement.grid().timings().roundTrip();
+    peers.forEach((node, peer) ->
+        network.send(node, channel, ping.apply(peer.held.begin(allowance))));
+  }
+
+  public void answered(NodeId from, long dueNanos) {
+    Peer peer = peers.get(from);
+    if (peer != null) {
+      peer.held.end(dueNanos);
+      peer.answeredNanos = clock.nanos();
+    }
+  }
+
+  /** Returns for how long each watched peer's answers have lately been overdue. */
+  public SortedMap<NodeId, Long> heldNanos() {
+    SortedMap<NodeId, Long> held = new TreeMap<>();
+    peers.forEach((node, peer) -> held.put(node, peer.held.nanos()));
+    return held;
+  }
+
+  private void watch(NodeId node, int mostPeers) {
+    if (!node.equals(network.self()) && (peers.size() < mostPeers || peers.containsKey(node))) {
+      peers.computeIfAbsent(node, _ -> new Peer()).awaitedNanos = clock.nanos();
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.tidemark.simulation;
+
+import io.tidemark.router.Snapshot;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A machine that half works costs no more than a dead one, and a healthy one is never left out. */
+class GrayFailuresTest {
+  private static final Shape FIVE = new Shape(5, 15, WorkerGroups.GROUPED_FROM, 1);
+  private static final Duration FAULT = ofSeconds(25);
+  private static final Duration SAMPLE = ofMillis(50);
+  private static final String TWO_COPIES =
+      "SELECT value::bigint FROM tidemark.decisions WHERE name = 'shards_with_two_copies'";
+  private static final String LEFT_OUT = "detail LIKE 'it is left out%'";
+
+  private final EventLog wires = new EventLog(5);
+  private Payments nodes;
+  private final long[] served = new long[5];
+  private int leader;
+  private long struckMillis;
+
+  @ParameterizedTest
+  @EnumSource
+  void tablesStayFreshBesideAWorker(GrayFault fault) {
+    start(FIVE);
+    assertFreshThrough(fault, 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tablesStayFreshBesideTheLeader(GrayFault fault) {
+    start(FIVE);
+    assertFreshThrough(fault, leader);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "SLOW_LINKS", "NARROW_LINKS"})
+  void tablesStayFreshOnThreeNodes(GrayFault fault) {
+    start(Shape.small(3));
+    assertFreshThrough(fault, leader);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "SLOW_LINKS"})
+  void aLeaderThatIsNoWorkerHandsOn(GrayFault fault) {
+    start(new Shape(9, 12, WorkerGroups.GROUPED_FROM, 2));
+    strike(fault, leader);
+    assertFresh(ages(FAULT, (leader + 1) % 3));
+
+    assertThat(nodes.nodesWhere("is_leader")).doesNotContain(leader);
+    assertThat(nodes.nodesWhere(LEFT_OUT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "QUARTER_CPU", "SLOW_FSYNC", "SLOW_LINKS"})
+  void theOperatorSeesWhoIsLeftOutWithinTwoSecondsAndWhy(GrayFault fault) {
+    start(FIVE);
+    strike(fault, 4);
+    nodes.simulation.runFor(ofSeconds(2));
+
+    assertThat(nodes.query("SELECT name, detail FROM tidemark.nodes WHERE " + LEFT_OUT))
+        .singleElement()
+        .asString()
+        .startsWith("n4")
+        .contains(
+            fault == GrayFault.SLOW_FSYNC
+                ? "disk"
+                : fault == GrayFault.SLOW_LINKS ? "link" : "standing still");
+    nodes.simulation.runFor(ofSeconds(1));
+    assertThat(nodes.nodesWhere("shards_led > 0 OR copies_in_sync > 0")).doesNotContain(4);
+    assertThat(nodes.query(TWO_COPIES)).containsExactly("9");
+  }
+
+  @Test
+  void oneEndOfABadLinkIsLeftOutAndNotTheLeader() {
+    start(FIVE);
+    strike(GrayFault.NARROW_LINK, leader);
+    nodes.simulation.runFor(ofSeconds(10));
+
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(3);
+    assertThat(nodes.nodesWhere("is_leader")).containsExactly(leader);
+  }
+
+  @Test
+  void twoMachinesAtOnceAreLeftOutAndTheShardsThatTheyShareGetOthers() {
+    start(FIVE);
+    strike(GrayFault.HARD_STUTTER, 3);
+    strike(GrayFault.SLOW_LINKS, 4);
+    nodes.simulation.runFor(ofSeconds(4));
+
+    assertThat(ages(ofSeconds(8), 0)).allMatch(age -> age < 2000);
+    assertThat(nodes.nodesWhere("copies_in_sync = 0")).containsExactly(3, 4);
+  }
+
+  @Test
+  void aWholeMachineIsLeftOutWithItsRelays() {
+    start(new Shape(19, 32, 4, 2));
+    strike(GrayFault.HARD_STUTTER, 3, 4);
+    nodes.simulation.runFor(ofSeconds(5));
+
+    assertThat(ages(ofSeconds(10), 0)).allMatch(age -> age < 1000);
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactlyInAnyOrder(3, 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"QUARTER_CPU", "SLOW_FSYNC", "SLOW_LINKS"})
+  void whatAllSufferAlikeNamesNobody(GrayFault fault) {
+    start(FIVE);
+    IntStream.range(0, 5).forEach(node -> strike(fault, node));
+
+    assertNobodyIsLeftOutFor(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aPauseNowAndThenNamesNobody(int node) {
+    start(Shape.small(3));
+    for (int pause = 0; pause < 3; pause++) {
+      nodes.node(node).pause();
+      nodes.simulation.runFor(ofMillis(850));
+      nodes.node(node).resume();
+      assertNobodyIsLeftOutFor(4);
+    }
+  }
+
+  @Test
+  void aWorkerThatHasMoreToDoIsNotLeftOut() {
+    start(Shape.small(3));
+    nodes.node(1).slowLoops(name -> name.startsWith("lane"), ofMillis(300));
+
+    assertNobodyIsLeftOutFor(15);
+  }
+
+  @Test
+  void eachRelapseKeepsAWorkerOutForLonger() {
+    start(FIVE);
+    List<Duration> absences = new ArrayList<>();
+    for (int relapse = 0; relapse < 3; relapse++) {
+      GrayFault.HARD_STUTTER.strike(
+          nodes.simulation, List.of(nodes.node(4)), nodes.node(3), ofSeconds(3));
+      nodes.simulation.runFor(ofSeconds(3));
+      Duration healed = nodes.simulation.now();
+      while (nodes.nodesWhere(LEFT_OUT).length > 0) {
+        nodes.simulation.runFor(ofMillis(200));
+      }
+      absences.add(nodes.simulation.now().minus(healed));
+      nodes.simulation.runFor(ofSeconds(3));
+    }
+
+    assertThat(absences.get(1)).isGreaterThan(absences.get(0).plusSeconds(3));
+    assertThat(absences.get(2)).isGreaterThan(absences.get(1).plusSeconds(6));
+  }
+
+  private void start(Shape shape) {
+    nodes = new Payments(shape, Map.of("wires", wires));
+    wires.timeArrivalsBy(nodes.simulation::now);
+    nodes.runAndWait(Bank.SCHEMA.getFirst());
+    nodes.runAndWait(
+        "CREATE MATERIALIZED VIEW sent AS SELECT payer, count(*) FROM wires GROUP BY payer");
+    nodes.simulation.runFor(ofSeconds(20));
+    trade();
+    nodes.simulation.runFor(ofSeconds(1));
+    leader = nodes.nodesWhere("is_leader")[0];
+    ages(ofSeconds(1), 0);
+  }
+
+  private void trade() {
+    wires.append(nodes.simulation.random(), 0);
+    nodes.simulation.schedule(ofMillis(10), this::trade);
+  }
+
+  private void strike(GrayFault fault, int... machine) {
+    struckMillis = nodes.simulation.now().toMillis();
+    List<SimulatedNode> victims = IntStream.of(machine).mapToObj(nodes::node).toList();
+    fault.strike(
+        nodes.simulation, victims, fault.isOfOneLink() ? nodes.node(3) : victims.getFirst(), FAULT);
+  }
+
+  /** Afterwards the machine must come back without a stall. */
+  private void assertFreshThrough(GrayFault fault, int victim) {
+    int gateway = (victim + 1) % 3;
+    strike(fault, victim);
+    assertFresh(ages(FAULT, gateway));
+
+    assertThat(ages(ofSeconds(30), gateway)).as("once it has healed").allMatch(age -> age < 1000);
+    assertThat(nodes.nodesWhere("state <> 'up' OR shards_led = 0")).isEmpty();
+    assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
+  }
+
+  private String name;
+  @org.junit.jupiter.api.BeforeEach void nm(org.junit.jupiter.api.TestInfo i) { name = i.getTestMethod().get().getName() + i.getDisplayName(); }
+  private void assertFresh(List<Long> ages) {
+    List<Long> later = ages.subList((int) ofSeconds(4).dividedBy(SAMPLE), ages.size());
+    System.out.println("AGES " + name + " " + ages.stream().max(Long::compare) + later.stream().max(Long::compare) + later.stream().sorted().toList().get(later.size() / 2));
+    assertThat(ages.stream().max(Long::compare).orElseThrow()).isLessThan(3000);
+    assertThat(later.stream().max(Long::compare).orElseThrow()).as("later").isLessThan(2000);
+  }
+
+  private void assertNobodyIsLeftOutFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      // This ends between two stops.
+      nodes.simulation.runFor(ofMillis(1080 - (nodes.simulation.now().toMillis() - struckMillis) % 100));
+      assertThat(nodes.nodesWhere(LEFT_OUT)).isEmpty();
+      assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
+    }
+  }
+
+  private void noteServed(Snapshot epoch) {
+    for (int partition = 0; partition < served.length; partition++) {
+      while (epoch.contains("wires", partition, served[partition])) {
+        served[partition]++;
+      }
+    }
+  }
+
+  /** Returns, for each sample, for how many milliseconds the gateway has lacked an event. */
+  private List<Long> ages(Duration length, int gateway) {
+    List<Long> ages = new ArrayList<>();
+    for (long sample = length.dividedBy(SAMPLE); sample > 0; sample--) {
+      var _ =
+          nodes
+              .session(gateway)
+              .latest()
+              .thenAccept(this::noteServed);
+      nodes.simulation.runFor(SAMPLE);
+      ages.add(Math.max(0, nodes.simulation.now().toMillis() - wires.firstArrivalFrom(served)));
+    }
+    return ages;
+  }
+}
