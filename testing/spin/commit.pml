@@ -1,5 +1,5 @@
 /*
- * Commit and recovery of one shard with three copies, whose lead may move once in each generation.
+ * Commit and recovery of one shard with three copies, whose lead may move twice in each generation.
  *
  * A message stays deliverable for ever once it is sent, so it may be lost, late, repeated or
  * overtaken. The contents of an epoch are a number that names the generation that sealed them and
@@ -29,9 +29,11 @@ byte committed[EPOCHS + 1];
 byte base[GENERATIONS + 2];
 byte member[GENERATIONS + 1];
 
-/* The plans: from epoch movedAt on, unless that is 0, the heir leads instead of the member. */
-byte movedAt[GENERATIONS + 1];
-byte heir[GENERATIONS + 1];
+/* The plans: from epoch movedAt on, unless that is 0, the heir leads instead of the one before. */
+#define FIRST(gen) (2 * (gen))
+#define SECOND(gen) (2 * (gen) + 1)
+byte movedAt[2 * GENERATIONS + 2];
+byte heir[2 * GENERATIONS + 2];
 byte moves;
 
 typedef Deltas { byte contents[EPOCHS + 1] }
@@ -71,7 +73,7 @@ hidden byte answerIsCommittedHistory, countedCopyIsRight, committedEpochIsOnDisk
   : SURVIVING(generation, HEAD_GENERATION(w), copy[w].head)))
 #define SHOWING(epoch) (SHOWS(0, epoch) + SHOWS(1, epoch) + SHOWS(2, epoch))
 
-#define IS_MOVED(gen, epoch) (movedAt[gen] != 0 && (epoch) >= movedAt[gen])
+#define IS_MOVED(move, epoch) (movedAt[move] != 0 && (epoch) >= movedAt[move])
 #define NEXT (copy[w].head + 1)
 #define HEAD_FITS(gen) \
   (HEAD_GENERATION(w) == (copy[w].head == base[gen] -> GENERATION_OF(committed[base[gen]]) : (gen)))
@@ -80,9 +82,20 @@ hidden byte answerIsCommittedHistory, countedCopyIsRight, committedEpochIsOnDisk
 #ifdef WITHOUT_LEAD_IN_PLAN
 #define STILL_LEADS (copy[w].leading)
 #else
-#define STILL_LEADS (copy[w].leading && !IS_MOVED(copy[w].entered, NEXT))
+#define STILL_LEADS (copy[w].leading && !IS_MOVED(FIRST(copy[w].entered), NEXT))
 #endif
-#define INHERITS (copy[w].entered > 0 && movedAt[copy[w].entered] != 0 && heir[copy[w].entered] == w)
+#define IS_HEIR(move) (copy[w].entered > 0 && movedAt[move] != 0 && heir[move] == w)
+#define INHERITS (IS_HEIR(FIRST(copy[w].entered)) || IS_HEIR(SECOND(copy[w].entered)))
+
+/* An heir that is left out before it has inherited still leads in its epochs, and in no others. */
+#ifdef WITHOUT_HEIRS_END
+#define FIRST_HEIR_LEADS(gen) (IS_HEIR(FIRST(gen)) && IS_MOVED(FIRST(gen), NEXT))
+#else
+#define FIRST_HEIR_LEADS(gen) \
+  (IS_HEIR(FIRST(gen)) && IS_MOVED(FIRST(gen), NEXT) && !IS_MOVED(SECOND(gen), NEXT))
+#endif
+#define HEIR_LEADS(gen) \
+  (FIRST_HEIR_LEADS(gen) || (IS_HEIR(SECOND(gen)) && IS_MOVED(SECOND(gen), NEXT)))
 
 /* Shard.snapshot. */
 #ifdef WITHOUT_STAMPED_READS
@@ -138,7 +151,9 @@ inline restart() {
   copy[w].leading = 0;
 #ifndef WITHOUT_INCARNATIONS
   for (i : 1 .. generation) {
-    member[i] = (member[i] == w -> NOBODY : member[i]);
+    member[i] = (member[i] == w -> NOBODY : member[i])
+  }
+  for (i : FIRST(1) .. SECOND(generation)) {
     heir[i] = (movedAt[i] != 0 && heir[i] == w -> NOBODY : heir[i])
   }
 #endif
@@ -214,12 +229,12 @@ end:
   :: atomic { STILL_LEADS && copy[w].head < EPOCHS -> e = NEXT; seal(); check() }
 #ifdef WITHOUT_TAKEOVER_WAIT
   :: atomic {
-      INHERITS && copy[w].head < EPOCHS ->
-      e = MAX(NEXT, movedAt[copy[w].entered]); seal(); check()
+      IS_HEIR(FIRST(copy[w].entered)) && copy[w].head < EPOCHS ->
+      e = MAX(NEXT, movedAt[FIRST(copy[w].entered)]); seal(); check()
     }
 #else
   :: atomic {
-      INHERITS && copy[w].head < EPOCHS && IS_MOVED(copy[w].entered, NEXT) &&
+      HEIR_LEADS(copy[w].entered) && copy[w].head < EPOCHS &&
       HEAD_FITS(copy[w].entered) -> e = NEXT; seal(); check()
     }
 #endif
@@ -266,11 +281,14 @@ inline recover() {
 inline move() {
   select (chosen : 0 .. WORKERS - 1);
   select (e : base[generation] + 1 .. EPOCHS);
+  n = FIRST(generation);
   if
-  :: sent[generation].contents[e] == 0 && chosen != member[generation] ->
+  :: sent[generation].contents[e] == 0 && e > movedAt[n] &&
+     chosen != (movedAt[n] == 0 -> member[generation] : heir[n]) ->
     moves++;
-    movedAt[generation] = e;
-    heir[generation] = (IS_STALE(chosen) -> NOBODY : chosen)
+    n = n + (movedAt[n] != 0);
+    movedAt[n] = e;
+    heir[n] = (IS_STALE(chosen) -> NOBODY : chosen)
   :: else
   fi
 }
@@ -284,7 +302,9 @@ end:
       latest < EPOCHS && sent[generation].contents[latest + 1] != 0 &&
       SHOWING(latest + 1) >= MIN_COPIES -> commit(); check()
     }
-  :: atomic { moves < MOVES && movedAt[generation] == 0 && latest < EPOCHS -> move(); check() }
+  :: atomic {
+      moves < MOVES && movedAt[SECOND(generation)] == 0 && latest < EPOCHS -> move(); check()
+    }
   :: atomic { generation < GENERATIONS -> recover(); check() }
   od
 }

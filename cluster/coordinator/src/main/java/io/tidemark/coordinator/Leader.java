@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.placement.Cause;
 import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
@@ -525,7 +526,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         .map(verdict -> {
           verdict
               .culprits()
-              .forEach(node -> placementManager.trust().withdraw(node, "an epoch has hung on it"));
+              .forEach(node -> placementManager.trust().withdraw(node, Cause.HANG));
           return "the epoch after %d waits for %s"
               .formatted(
                   proposed.epoch(),

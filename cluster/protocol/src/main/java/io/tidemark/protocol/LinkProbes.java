@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.protocol.ToCoordinator.LinkDelay;
 import io.tidemark.runtime.Platform;
 import java.util.function.LongFunction;
 import io.tidemark.runtime.Channel;
@@ -29,16 +30,45 @@ public final class LinkProbes {
   /** A peer that has not answered for so long is down or cut off, which others deal with. */
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A longer round trip is not due to distance. */
+  private static final long FARTHEST_NANOS = Duration.ofMillis(800).toNanos();
+
+  private static final long DISTANCE_KEPT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Network network;
   private final Clock clock;
   private final Channel channel;
   private final LongFunction<Object> ping;
   private final SortedMap<NodeId, Peer> peers = new TreeMap<>();
 
+  private Duration allowance = Timings.DIRECT.roundTrip();
+
   private final class Peer {
     final HeldTime held = new HeldTime(clock);
+    final HeldTime queued = new HeldTime(clock);
     long answeredNanos = clock.nanos();
     long awaitedNanos = answeredNanos;
+
+    /** The shortest round trip of late, and when it was measured. */
+    long distanceNanos;
+
+    long measuredNanos = answeredNanos - DISTANCE_KEPT_NANOS;
+
+    long ask() {
+      var _ = queued.begin(allowance.plusNanos(distanceNanos));
+      return held.begin(allowance);
+    }
+
+    void answered(long dueNanos) {
+      answeredNanos = clock.nanos();
+      held.end(dueNanos);
+      queued.end(dueNanos + distanceNanos);
+      long tripNanos = answeredNanos - dueNanos + allowance.toNanos();
+      if (tripNanos <= distanceNanos || answeredNanos - measuredNanos >= DISTANCE_KEPT_NANOS) {
+        distanceNanos = tripNanos < FARTHEST_NANOS ? tripNanos : 0;
+        measuredNanos = answeredNanos;
+      }
+    }
   }
 
   /** Takes the channel to measure, and what makes a ping of the number that its answer repeats. */
@@ -68,23 +98,22 @@ public final class LinkProbes {
         watch(members.get((own + i) % members.size()), LEAST_PEERS);
       }
     }
-    Duration allowance = placement.grid().timings().roundTrip();
+    allowance = placement.grid().timings().roundTrip();
     peers.forEach((node, peer) ->
-        network.send(node, channel, ping.apply(peer.held.begin(allowance))));
+        network.send(node, channel, ping.apply(peer.ask())));
   }
 
   public void answered(NodeId from, long dueNanos) {
     Peer peer = peers.get(from);
     if (peer != null) {
-      peer.held.end(dueNanos);
-      peer.answeredNanos = clock.nanos();
+      peer.answered(dueNanos);
     }
   }
 
   /** Returns for how long each watched peer's answers have lately been overdue. */
-  public SortedMap<NodeId, Long> heldNanos() {
-    SortedMap<NodeId, Long> held = new TreeMap<>();
-    peers.forEach((node, peer) -> held.put(node, peer.held.nanos()));
+  public SortedMap<NodeId, LinkDelay> delays() {
+    SortedMap<NodeId, LinkDelay> held = new TreeMap<>();
+    peers.forEach((node, peer) -> held.put(node, new LinkDelay(peer.held.nanos(), peer.queued.nanos())));
     return held;
   }
 

@@ -81,10 +81,21 @@ public sealed interface ToCoordinator {
    *
    * @param stoppedNanos for its own process to run
    * @param syncNanos for its disk
-   * @param linkNanos for each of a few peers to answer a ping
+   * @param links for each of a few peers to answer a ping
    */
-  record Delays(long stoppedNanos, long syncNanos, SortedMap<NodeId, Long> linkNanos) {
+  record Delays(long stoppedNanos, long syncNanos, SortedMap<NodeId, LinkDelay> links) {
     public static final Delays NONE = new Delays(0, 0, Collections.emptySortedMap());
+  }
+
+  /**
+   * For how long a peer's answers have lately been overdue.
+   *
+   * @param queuedNanos the same, if the time that the distance takes is allowed for
+   */
+  record LinkDelay(long nanos, long queuedNanos) {
+    public LinkDelay max(LinkDelay other) {
+      return new LinkDelay(Math.max(nanos, other.nanos), Math.max(queuedNanos, other.queuedNanos));
+    }
   }
 
   /** The answer to a {@link ToWorker.Ping}. */

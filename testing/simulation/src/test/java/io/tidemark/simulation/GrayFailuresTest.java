@@ -66,7 +66,7 @@ class GrayFailuresTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"HARD_STUTTER", "QUARTER_CPU", "SLOW_FSYNC", "SLOW_LINKS"})
+  @EnumSource(names = {"HARD_STUTTER", "QUARTER_CPU", "SLOW_FSYNC", "NARROW_LINKS"})
   void theOperatorSeesWhoIsLeftOutWithinTwoSecondsAndWhy(GrayFault fault) {
     start(FIVE);
     strike(fault, 4);
@@ -79,7 +79,7 @@ class GrayFailuresTest {
         .contains(
             fault == GrayFault.SLOW_FSYNC
                 ? "disk"
-                : fault == GrayFault.SLOW_LINKS ? "link" : "standing still");
+                : fault == GrayFault.NARROW_LINKS ? "link" : "standing still");
     nodes.simulation.runFor(ofSeconds(1));
     assertThat(nodes.nodesWhere("shards_led > 0 OR copies_in_sync > 0")).doesNotContain(4);
     assertThat(nodes.query(TWO_COPIES)).containsExactly("9");
@@ -99,7 +99,7 @@ class GrayFailuresTest {
   void twoMachinesAtOnceAreLeftOutAndTheShardsThatTheyShareGetOthers() {
     start(FIVE);
     strike(GrayFault.HARD_STUTTER, 3);
-    strike(GrayFault.SLOW_LINKS, 4);
+    strike(GrayFault.LOSSY_LINKS, 4);
     nodes.simulation.runFor(ofSeconds(4));
 
     assertThat(ages(ofSeconds(8), 0)).allMatch(age -> age < 2000);

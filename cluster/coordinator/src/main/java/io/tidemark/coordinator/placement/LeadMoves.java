@@ -41,7 +41,7 @@ final class LeadMoves {
    * against any.
    */
   Set<NodeId> ready(Placement placement, List<ShardPlacement> shards) {
-    List<NodeId> trusted = workers.up().stream().filter(trust::isTrusted).toList();
+    List<NodeId> trusted = workers.up().stream().filter(trust::mayLead).toList();
     Set<NodeId> ready = new HashSet<>(trusted);
     if (trusted.stream().anyMatch(node -> !workers.status(node).cold())) {
       ready.removeIf(node -> workers.status(node).cold());
@@ -55,7 +55,7 @@ final class LeadMoves {
     }
     ready.retainAll(holding);
     for (Member member : placement.members()) {
-      if (trust.isTrusted(member.node()) && workers.isRunning(member)) {
+      if (trust.mayLead(member.node()) && workers.isRunning(member)) {
         ready.add(member.node());
       }
     }

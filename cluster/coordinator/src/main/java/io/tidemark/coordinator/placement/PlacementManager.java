@@ -263,7 +263,7 @@ public final class PlacementManager {
   }
 
   private List<ShardPlacement> withLeadsMoved(Placement old, boolean level) {
-    boolean anyUnfit = !old.memberNodes().stream().allMatch(trust::isTrusted);
+    boolean anyUnfit = !old.memberNodes().stream().allMatch(trust::mayLead);
     if (!anyUnfit && !level) {
       return old.shards();
     }

@@ -46,14 +46,14 @@ public final class Probation<K> {
     }
   }
 
-  /** Has the running term count from now, and last at least half as long as the offence has. */
+  /** Has the running term count from now, and last at least a quarter as long as the offence has. */
   void prolong(K offender) {
     Term term = terms.get(offender);
     if (term != null && applies(offender)) {
       long now = clock.nanos();
       long length =
           Math.clamp(
-              (now - term.startNanos) / 2,
+              (now - term.startNanos) / 4,
               term.lengthNanos,
               PlacementLimits.LONGEST_PROBATION.toNanos());
       terms.put(offender, new Term(term.startNanos, now + length, length));

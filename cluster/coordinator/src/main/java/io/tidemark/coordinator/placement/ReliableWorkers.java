@@ -5,6 +5,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
 import java.util.Map;
 import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tidemark.runtime.Clock;
@@ -24,7 +25,7 @@ public final class ReliableWorkers {
   private final LeavingNodes leavers;
   private final Probation<Life> probation;
   private final Clock clock;
-  private final Map<NodeId, String> causes = new HashMap<>();
+  private final Map<NodeId, Cause> causes = new HashMap<>();
   private Set<NodeId> cutOff = Set.of();
   private Set<NodeId> besideCut = Set.of();
   private long cutSeenNanos;
@@ -38,27 +39,21 @@ public final class ReliableWorkers {
     probation = new Probation<>(clock, PlacementLimits.FIRST_PROBATION);
   }
 
-  /** Stops relying on a node that is up but holds commits back. */
-  public void withdraw(NodeId node, String cause) {
-    if (isLeftOut(node)) {
-      prolong(node);
-    } else if (workers.isUp(node)) {
+  /** Stops relying on a node that is up but holds commits back, or keeps it out. */
+  public void withdraw(NodeId node, Cause cause) {
+    if (workers.isUp(node)) {
       noteCause(node, cause);
       probation.impose(life(node));
+      probation.prolong(life(node));
+      workers.endLeniency(node);
     }
   }
 
-  /** Keeps out a node whose trouble goes on. */
-  void prolong(NodeId node) {
-    probation.prolong(life(node));
-    workers.endLeniency(node);
-  }
-
-  private void noteCause(NodeId node, String cause) {
+  private void noteCause(NodeId node, Cause cause) {
     if (!isLeftOut(node)) {
-      LOG.warn("{} is left out, because {}", node, cause);
-      causes.put(node, cause);
+      LOG.warn("{} is left out, because {}", node, cause.text());
     }
+    causes.put(node, cause);
   }
 
   /** Leaves out one side of a cut. The other is needed whole, whoever of it has been blamed. */
@@ -74,7 +69,7 @@ public final class ReliableWorkers {
   /** Keeps the smaller side from coming back while a cut lasts. */
   public void keepOut(CutSurvey.Sides cut) {
     for (NodeId node : cut.smaller().stream().filter(workers::isUp).toList()) {
-      noteCause(node, "it is cut off from other workers");
+      noteCause(node, Cause.CUT);
       probation.renew(life(node));
     }
     cutOff = Set.copyOf(cut.smaller());
@@ -96,9 +91,19 @@ public final class ReliableWorkers {
     return clock.nanos() - cutSeenNanos < 2 * PlacementLimits.FIRST_PROBATION.toNanos();
   }
 
-  /** A node that is about to stop is relied on as little as one that has held commits back. */
+  /**
+   * Returns whether commits should wait for a node's replicas. One that is about to stop is relied
+   * on as little as one that has held commits back. One that is only far costs each commit a single
+   * round trip, which a third copy is worth.
+   */
   public boolean isTrusted(NodeId node) {
-    return workers.isUp(node) && !leavers.isStopping(node) && !probation.applies(life(node));
+    return workers.isUp(node)
+        && !leavers.isStopping(node)
+        && (!isLeftOut(node) || Cause.DISTANCE.equals(causes.get(node)));
+  }
+
+  boolean mayLead(NodeId node) {
+    return isTrusted(node) && !isLeftOut(node);
   }
 
   /** Returns whether a node is up, and on probation. */
@@ -108,7 +113,7 @@ public final class ReliableWorkers {
 
   /** Returns null unless the node is left out. */
   public @Nullable String whyLeftOut(NodeId node) {
-    return isLeftOut(node) ? causes.get(node) : null;
+    return isLeftOut(node) ? requireNonNull(causes.get(node)).text() : null;
   }
 
   /** Returns for how long the node has been left out without a break, or zero. */

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.protocol.ToCoordinator.LinkDelay;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
@@ -58,6 +60,7 @@ public final class SlowWorkers {
     final Delays own;
     @Nullable NodeId peer;
     long linkNanos;
+    long queuedNanos;
 
     /** Of the two ends of a link, the one with more against it is at fault. */
     long totalNanos;
@@ -68,10 +71,11 @@ public final class SlowWorkers {
       totalNanos = own.stoppedNanos() + own.syncNanos();
     }
 
-    void addLink(NodeId other, long nanos) {
-      totalNanos += nanos;
-      if (nanos > linkNanos) {
-        linkNanos = nanos;
+    void addLink(NodeId other, LinkDelay delay) {
+      totalNanos += delay.nanos();
+      queuedNanos = Math.max(queuedNanos, delay.queuedNanos());
+      if (delay.nanos() > linkNanos) {
+        linkNanos = delay.nanos();
         peer = other;
       }
     }
@@ -81,10 +85,14 @@ public final class SlowWorkers {
     }
 
     /** A stop holds up syncs and pings too. */
-    String cause() {
-      return 2 * own.stoppedNanos() >= nanos()
-          ? "its process keeps standing still"
-          : own.syncNanos() >= linkNanos ? "its disk is slow" : "its link to " + peer + " is slow";
+    Cause cause() {
+      if (2 * own.stoppedNanos() >= nanos()) {
+        return Cause.STOPS;
+      }
+      if (2 * own.syncNanos() >= nanos()) {
+        return Cause.DISK;
+      }
+      return 2 * queuedNanos >= nanos() ? Cause.link(requireNonNull(peer)) : Cause.DISTANCE;
     }
   }
 
@@ -135,13 +143,13 @@ public final class SlowWorkers {
       if (workers.isSteady(node)) {
         reports.put(node, workers.status(node).delays());
       } else if (workers.hasJustWoken(node) && !replicas.inSync().containsKey(node)) {
-        trust.withdraw(node, "it fell silent");
+        trust.withdraw(node, Cause.SILENCE);
       }
     }
     if (workers.isUp(network.self()) ? reports.containsKey(network.self()) : workers.hasBeenAwake()) {
       Delays own = reports.getOrDefault(network.self(), Delays.NONE);
-      SortedMap<NodeId, Long> all = links.heldNanos();
-      own.linkNanos().forEach((peer, nanos) -> all.merge(peer, nanos, Math::max));
+      SortedMap<NodeId, LinkDelay> all = links.delays();
+      own.links().forEach((peer, delay) -> all.merge(peer, delay, LinkDelay::max));
       reports.put(network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), all));
     }
     while (leaveOutWorst(reports, replicas)) {
@@ -162,7 +170,7 @@ public final class SlowWorkers {
       }
       if (trust.isLeftOut(charge.node)) {
         if (charge.nanos() > KEPT_OUT_NANOS + 2 * usualNanos(reports, charge.node)) {
-          trust.prolong(charge.node);
+          trust.withdraw(charge.node, charge.cause());
         }
       } else if (areCommitsLate() || !replicas.inSync().containsKey(charge.node)) {
         suspects.add(charge);
@@ -197,12 +205,14 @@ public final class SlowWorkers {
     reports.forEach((node, delays) -> charges.put(node, new Charge(node, delays)));
     for (Charge one : charges.values()) {
       one.own
-          .linkNanos()
-          .forEach((peer, nanos) -> {
+          .links()
+          .forEach((peer, delay) -> {
             Charge other = charges.get(peer);
-            if (other != null && nanos > 0) {
-              one.addLink(peer, trust.isLeftOut(peer) ? 0 : nanos);
-              other.addLink(one.node, trust.isLeftOut(one.node) ? 0 : nanos);
+            if (other != null && !trust.isLeftOut(peer)) {
+              one.addLink(peer, delay);
+            }
+            if (other != null && !trust.isLeftOut(one.node)) {
+              other.addLink(one.node, delay);
             }
           });
     }
@@ -216,9 +226,9 @@ public final class SlowWorkers {
     List<Long> delays = new ArrayList<>();
     for (Delays own : others.values()) {
       List<Long> links =
-          own.linkNanos().entrySet().stream()
+          own.links().entrySet().stream()
               .filter(link -> others.containsKey(link.getKey()))
-              .map(Map.Entry::getValue)
+              .map(link -> link.getValue().nanos())
               .toList();
       delays.add(
           Math.max(

@@ -30,7 +30,7 @@ class ReliableWorkersTest {
               reliable = new ReliableWorkers(platform.clock(), workers, new NobodyLeaves());
             })
         .start();
-    reliable.withdraw(new NodeId("slow"), "its disk is slow");
+    reliable.withdraw(new NodeId("slow"), Cause.DISK);
 
     assertThat(leftOutAfterCut("a", "b")).containsExactly("a", "slow");
     assertThat(leftOutAfterCut("c", "d")).containsExactly("c", "slow");

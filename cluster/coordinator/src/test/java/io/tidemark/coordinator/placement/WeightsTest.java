@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.NodeId;
@@ -36,6 +37,27 @@ class WeightsTest {
 
     assertThat(secondsBehind(12, 0.6, 1)).isZero();
     assertThat(weights.of(ODD)).isEqualTo(100);
+  }
+
+  @Test
+  void theWeightOfAWorkerAtHalfItsSpeedSettles() {
+    secondsBehind(20, 0.85, 0.5);
+    IntSummaryStatistics seen = new IntSummaryStatistics();
+    for (int second = 0; second < 60; second++) {
+      secondsBehind(1, 0.85, 0.5);
+      seen.accept(weights.of(ODD));
+    }
+
+    assertThat(seen.getMin()).isBetween(40, 58).isEqualTo(seen.getMax());
+  }
+
+  @Test
+  void aReturningWorkerGetsItsShareWhileIngestIsBehind() {
+    weights.keepOnly(WORKERS.subList(0, 5));
+
+    secondsBehind(12, 1, 0.95);
+
+    assertThat(weights.of(ODD)).isGreaterThanOrEqualTo(90);
   }
 
   @Test
