@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
@@ -41,7 +42,12 @@ public final class ReliableWorkers {
 
   /** Stops relying on a node that is up but holds commits back, or keeps it out. */
   public void withdraw(NodeId node, Cause cause) {
-    if (workers.isUp(node)) {
+    // Nothing shows whether a hang or a cut is over, so their terms must run out.
+    boolean isGraver =
+        cause.equals(Cause.DISTANCE)
+            && isLeftOut(node)
+            && List.of(Cause.HANG, Cause.CUT).contains(causes.get(node));
+    if (workers.isUp(node) && !isGraver) {
       noteCause(node, cause);
       probation.impose(life(node));
       probation.prolong(life(node));
