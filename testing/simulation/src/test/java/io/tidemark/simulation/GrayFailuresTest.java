@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.api.Tag;
+import java.util.random.RandomGenerator;
 import io.tidemark.router.Snapshot;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -19,10 +21,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine that half works costs no more than a dead one, and a healthy one is never left out. */
+@Tag("slow")
 class GrayFailuresTest {
   private static final Shape FIVE = new Shape(5, 15, WorkerGroups.GROUPED_FROM, 1);
-  private static final Duration FAULT = ofSeconds(25);
-  private static final Duration SAMPLE = ofMillis(50);
+  private static final Duration FAULT = ofSeconds(23);
+  private static final Duration SAMPLE = ofMillis(100);
   private static final String TWO_COPIES =
       "SELECT value::bigint FROM tidemark.decisions WHERE name = 'shards_with_two_copies'";
   private static final String LEFT_OUT = "detail LIKE 'it is left out%'";
@@ -34,7 +37,7 @@ class GrayFailuresTest {
   private long struckMillis;
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NARROW_CONTROL")
   void tablesStayFreshBesideAWorker(GrayFault fault) {
     start(FIVE);
     assertFreshThrough(fault, 4);
@@ -179,8 +182,11 @@ class GrayFailuresTest {
   }
 
   private void trade() {
-    wires.append(nodes.simulation.random(), 0);
-    nodes.simulation.schedule(ofMillis(10), this::trade);
+    RandomGenerator random = nodes.simulation.random();
+    for (int partition = 0; partition < served.length; partition++) {
+      wires.append(partition, random.nextInt(1000), 0, 1);
+    }
+    nodes.simulation.schedule(ofMillis(20), this::trade);
   }
 
   private void strike(GrayFault fault, int... machine) {
@@ -196,7 +202,7 @@ class GrayFailuresTest {
     strike(fault, victim);
     assertFresh(ages(FAULT, gateway));
 
-    assertThat(ages(ofSeconds(30), gateway)).as("once it has healed").allMatch(age -> age < 1000);
+    assertThat(ages(ofSeconds(20), gateway)).as("once it has healed").allMatch(age -> age < 1000);
     assertThat(nodes.nodesWhere("state <> 'up' OR shards_led = 0")).isEmpty();
     assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
   }

@@ -99,13 +99,18 @@ public final class ReliableWorkers {
 
   /**
    * Returns whether commits should wait for a node's replicas. One that is about to stop is relied
-   * on as little as one that has held commits back. One that is only far costs each commit a single
+   * on as little as one that has held commits back. One that has proved to be only far costs each commit a single
    * round trip, which a third copy is worth.
    */
   public boolean isTrusted(NodeId node) {
     return workers.isUp(node)
         && !leavers.isStopping(node)
-        && (!isLeftOut(node) || Cause.DISTANCE.equals(causes.get(node)));
+        && (!isLeftOut(node) || isOnlyFar(node));
+  }
+
+  private boolean isOnlyFar(NodeId node) {
+    return Cause.DISTANCE.equals(causes.get(node))
+        && leftOutFor(node).compareTo(PlacementLimits.FIRST_PROBATION) >= 0;
   }
 
   boolean mayLead(NodeId node) {

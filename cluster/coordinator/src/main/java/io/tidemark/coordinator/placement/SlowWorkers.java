@@ -159,7 +159,7 @@ public final class SlowWorkers {
 
   /** Returns whether a delay stands out against what is usual. */
   public static boolean standsOut(long nanos, long usualNanos) {
-    return nanos > NAMED_NANOS + 2 * usualNanos;
+    return nanos > NAMED_NANOS + 3 * usualNanos;
   }
 
   private boolean leaveOutWorst(SortedMap<NodeId, Delays> reports, ReplicaIndex replicas) {
@@ -169,7 +169,7 @@ public final class SlowWorkers {
         continue;
       }
       if (trust.isLeftOut(charge.node)) {
-        if (charge.nanos() > KEPT_OUT_NANOS + 2 * usualNanos(reports, charge.node)) {
+        if (charge.nanos() > KEPT_OUT_NANOS + 3 * usualNanos(reports, charge.node)) {
           trust.withdraw(charge.node, charge.cause());
         }
       } else if (areCommitsLate() || !replicas.inSync().containsKey(charge.node)) {
