@@ -217,7 +217,8 @@ class GrayFailuresTest {
   }
 
   private void assertNobodyIsLeftOutFor(int seconds) {
-    for (int second = 0; second < seconds; second++) {
+    Duration end = nodes.simulation.now().plusSeconds(seconds);
+    while (nodes.simulation.now().compareTo(end) < 0) {
       // This ends between two stops.
       nodes.simulation.runFor(ofMillis(1080 - (nodes.simulation.now().toMillis() - struckMillis) % 100));
       assertThat(nodes.nodesWhere(LEFT_OUT)).isEmpty();

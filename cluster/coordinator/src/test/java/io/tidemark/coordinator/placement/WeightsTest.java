@@ -39,16 +39,29 @@ class WeightsTest {
     assertThat(weights.of(ODD)).isEqualTo(100);
   }
 
+  /** All wait for the slowest, a backlog takes time to drain, and work takes a second to move. */
   @Test
   void theWeightOfAWorkerAtHalfItsSpeedSettles() {
-    secondsBehind(20, 0.85, 0.5);
     IntSummaryStatistics seen = new IntSummaryStatistics();
-    for (int second = 0; second < 60; second++) {
-      secondsBehind(1, 0.85, 0.5);
-      seen.accept(weights.of(ODD));
+    double backlog = 0;
+    int moved = 100;
+    for (int second = 0; second < 80; second++) {
+      double share = 6.0 * moved / (500 + moved);
+      double other = (6 - share) / 5;
+      double rate = Math.min(0.7 + backlog, 1 / Math.max(2 * share, other));
+      backlog += 0.7 - rate;
+      for (NodeId worker : WORKERS) {
+        double now = rate * (worker.equals(ODD) ? 2 * share : other);
+        busy.merge(worker, now, (old, _) -> 0.6 * old + 0.4 * now);
+      }
+      moved = weights.of(ODD);
+      weights.review(busy, backlog > 0.2);
+      if (second >= 20) {
+        seen.accept(moved);
+      }
     }
 
-    assertThat(seen.getMin()).isBetween(40, 58).isEqualTo(seen.getMax());
+    assertThat(seen.getMin()).isBetween(40, 60).isEqualTo(seen.getMax());
   }
 
   @Test
