@@ -22,10 +22,8 @@ import java.util.TreeMap;
 public final class LinkProbes {
   private static final int MOST_AWAITED = 2;
 
-  /** Others make up this number, to show what is usual. */
-  private static final int LEAST_PEERS = 4;
-
-  private static final int MOST_PEERS = 8;
+  private static final int SAMPLES = 4;
+  private static final int MOST_PEERS = 10;
 
   /** A peer that has not answered for so long is down or cut off, which others deal with. */
   private static final long GIVE_UP_NANOS = Duration.ofSeconds(10).toNanos();
@@ -48,6 +46,7 @@ public final class LinkProbes {
     final HeldTime queued = new HeldTime(clock);
     long answeredNanos = clock.nanos();
     long awaitedNanos = answeredNanos;
+    boolean isSample;
 
     /** The shortest round trip of late, and when it was measured. */
     long distanceNanos;
@@ -90,14 +89,15 @@ public final class LinkProbes {
               || now - peer.answeredNanos > GIVE_UP_NANOS
               || (now - peer.awaitedNanos > HeldTime.WINDOW_NANOS && peer.held.nanos() == 0);
         });
-    awaited.stream().limit(MOST_AWAITED).forEach(node -> watch(node, MOST_PEERS));
-    if (!awaited.isEmpty() && peers.size() < LEAST_PEERS) {
+    if (!awaited.isEmpty()) {
       List<NodeId> members = placement.memberNodes();
       int own = members.indexOf(network.self());
-      for (int i = 1; i <= Math.min(members.size(), LEAST_PEERS); i++) {
-        watch(members.get((own + i) % members.size()), LEAST_PEERS);
+      peers.values().forEach(peer -> peer.isSample = false);
+      for (int i = 1; i <= Math.min(members.size(), SAMPLES); i++) {
+        watch(members.get((own + i) % members.size()), true);
       }
     }
+    awaited.stream().limit(MOST_AWAITED).forEach(node -> watch(node, false));
     allowance = placement.grid().timings().roundTrip();
     peers.forEach((node, peer) ->
         network.send(node, channel, ping.apply(peer.ask())));
@@ -113,13 +113,16 @@ public final class LinkProbes {
   /** Returns for how long each watched peer's answers have lately been overdue. */
   public SortedMap<NodeId, LinkDelay> delays() {
     SortedMap<NodeId, LinkDelay> held = new TreeMap<>();
-    peers.forEach((node, peer) -> held.put(node, new LinkDelay(peer.held.nanos(), peer.queued.nanos())));
+    peers.forEach((node, peer) -> held.put(node, new LinkDelay(peer.held.nanos(), peer.queued.nanos(), peer.isSample)));
     return held;
   }
 
-  private void watch(NodeId node, int mostPeers) {
-    if (!node.equals(network.self()) && (peers.size() < mostPeers || peers.containsKey(node))) {
-      peers.computeIfAbsent(node, _ -> new Peer()).awaitedNanos = clock.nanos();
+  private void watch(NodeId node, boolean isSample) {
+    if (!node.equals(network.self())
+        && (isSample || peers.size() < MOST_PEERS || peers.containsKey(node))) {
+      Peer peer = peers.computeIfAbsent(node, _ -> new Peer());
+      peer.awaitedNanos = clock.nanos();
+      peer.isSample |= isSample;
     }
   }
 }

@@ -91,10 +91,11 @@ public sealed interface ToCoordinator {
    * For how long a peer's answers have lately been overdue.
    *
    * @param queuedNanos the same, if the time that the distance takes is allowed for
+   * @param isSample whether the peer is pinged to show what is usual, and not just as a suspect
    */
-  record LinkDelay(long nanos, long queuedNanos) {
+  record LinkDelay(long nanos, long queuedNanos, boolean isSample) {
     public LinkDelay max(LinkDelay other) {
-      return new LinkDelay(Math.max(nanos, other.nanos), Math.max(queuedNanos, other.queuedNanos));
+      return new LinkDelay(Math.max(nanos, other.nanos), Math.max(queuedNanos, other.queuedNanos), isSample || other.isSample);
     }
   }
 

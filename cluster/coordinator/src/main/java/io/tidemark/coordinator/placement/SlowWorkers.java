@@ -227,15 +227,20 @@ public final class SlowWorkers {
     for (Delays own : others.values()) {
       List<Long> links =
           own.links().entrySet().stream()
-              .filter(link -> others.containsKey(link.getKey()))
+              .filter(link -> link.getValue().isSample() && others.containsKey(link.getKey()))
               .map(link -> link.getValue().nanos())
               .toList();
       delays.add(
           Math.max(
               Math.max(own.stoppedNanos(), own.syncNanos()),
-              links.isEmpty() ? 0 : Weights.median(links)));
+              links.isEmpty() ? 0 : upperMedian(links)));
     }
-    return delays.isEmpty() ? HeldTime.WINDOW_NANOS : Weights.median(delays);
+    return delays.isEmpty() ? HeldTime.WINDOW_NANOS : upperMedian(delays);
+  }
+
+  /** Of two in the middle it takes the higher, so that chance names nobody among few. */
+  private static long upperMedian(List<Long> values) {
+    return values.stream().sorted().toList().get(values.size() / 2);
   }
 
   /**

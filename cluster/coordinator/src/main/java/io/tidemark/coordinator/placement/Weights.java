@@ -87,7 +87,7 @@ final class Weights {
   }
 
   /** Of two in the middle it takes the lower, so that one of two workers can stand out. */
-  static <T extends Comparable<T>> T median(Collection<T> values) {
+  private static double median(Collection<Double> values) {
     return values.stream().sorted().skip((values.size() - 1) / 2).findFirst().orElseThrow();
   }
 }
