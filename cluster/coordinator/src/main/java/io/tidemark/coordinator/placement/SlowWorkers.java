@@ -42,6 +42,7 @@ public final class SlowWorkers {
   /** One spell is enough to keep out a worker that is out. */
   private static final long KEPT_OUT_NANOS = NAMED_NANOS / 2;
 
+  private static final int FACTOR = 3;
   private static final int OUT_ONE_IN = 8;
 
   private final Clock clock;
@@ -159,20 +160,23 @@ public final class SlowWorkers {
 
   /** Returns whether a delay stands out against what is usual. */
   public static boolean standsOut(long nanos, long usualNanos) {
-    return nanos > NAMED_NANOS + 3 * usualNanos;
+    return nanos > NAMED_NANOS + FACTOR * usualNanos;
   }
 
   private boolean leaveOutWorst(SortedMap<NodeId, Delays> reports, ReplicaIndex replicas) {
+    Map<NodeId, Delays> relied = new HashMap<>(reports);
+    relied.keySet().removeIf(trust::isLeftOut);
+    List<Charge> charges = charges(reports, relied.keySet());
+    long keptOutNanos = charges.isEmpty() ? 0 : KEPT_OUT_NANOS + FACTOR * usualNanos(relied);
     List<Charge> suspects = new ArrayList<>();
-    for (Charge charge : charges(reports)) {
-      if (charge.nanos() <= KEPT_OUT_NANOS) {
-        continue;
-      }
-      if (trust.isLeftOut(charge.node)) {
-        if (charge.nanos() > KEPT_OUT_NANOS + 3 * usualNanos(reports, charge.node)) {
+    for (Charge charge : charges) {
+      if (!relied.containsKey(charge.node)) {
+        if (charge.nanos() > keptOutNanos) {
           trust.withdraw(charge.node, charge.cause());
         }
-      } else if (areCommitsLate() || !replicas.inSync().containsKey(charge.node)) {
+      } else if (areCommitsLate()
+          // A disk that takes in whole replicas is busy for a reason.
+          && (replicas.inSync().containsKey(charge.node) || !charge.cause().equals(Cause.DISK))) {
         suspects.add(charge);
       }
     }
@@ -184,10 +188,11 @@ public final class SlowWorkers {
                     .thenComparing(charge -> !charge.node.equals(network.self())))
             .orElse(null);
     // A leader that is no worker can only hand its lead on.
-    if (worst == null
-        || !workers.isUp(worst.node)
-        || !standsOut(worst.nanos() / doubt(worst.node), usualNanos(reports, worst.node))
-        || !canSpare(worst.node)) {
+    if (worst == null || !workers.isUp(worst.node)) {
+      return false;
+    }
+    relied.remove(worst.node);
+    if (!standsOut(worst.nanos() / doubt(worst.node), usualNanos(relied)) || !canSpare(worst.node)) {
       return false;
     }
     trust.withdraw(worst.node, worst.cause());
@@ -200,7 +205,7 @@ public final class SlowWorkers {
   }
 
   /** A link counts against an end only while the other is relied on. */
-  private Collection<Charge> charges(SortedMap<NodeId, Delays> reports) {
+  private static List<Charge> charges(SortedMap<NodeId, Delays> reports, Set<NodeId> relied) {
     SortedMap<NodeId, Charge> charges = new TreeMap<>();
     reports.forEach((node, delays) -> charges.put(node, new Charge(node, delays)));
     for (Charge one : charges.values()) {
@@ -208,21 +213,19 @@ public final class SlowWorkers {
           .links()
           .forEach((peer, delay) -> {
             Charge other = charges.get(peer);
-            if (other != null && !trust.isLeftOut(peer)) {
+            if (other != null && relied.contains(peer)) {
               one.addLink(peer, delay);
             }
-            if (other != null && !trust.isLeftOut(one.node)) {
+            if (other != null && relied.contains(one.node)) {
               other.addLink(one.node, delay);
             }
           });
     }
-    return charges.values();
+    return charges.values().stream().filter(charge -> charge.nanos() > KEPT_OUT_NANOS).toList();
   }
 
-  /** Returns the median worker's delay, as it would be without the suspect. */
-  private long usualNanos(SortedMap<NodeId, Delays> reports, NodeId suspect) {
-    Map<NodeId, Delays> others = new HashMap<>(reports);
-    others.keySet().removeIf(node -> node.equals(suspect) || trust.isLeftOut(node));
+  /** Returns the median worker's delay, as it would be if only these were left. */
+  private static long usualNanos(Map<NodeId, Delays> others) {
     List<Long> delays = new ArrayList<>();
     for (Delays own : others.values()) {
       List<Long> links =
