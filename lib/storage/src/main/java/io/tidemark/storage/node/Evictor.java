@@ -21,6 +21,8 @@ final class Evictor {
 
   private static final int ROW_BYTES_PER_PINNED_BYTE = 32;
 
+  private static final int FIRST_RETRY_COLLECTIONS = 32;
+
   /** A replica is cut to this share of the average, and then grows as far past the average. */
   private static final double KEPT_SHARE = 0.5;
 
@@ -112,6 +114,8 @@ final class Evictor {
     boolean wasUseful =
         before.rowMemory() - after.rowMemory() > before.rowMemory() / ROW_BYTES_PER_USEFUL_BYTE;
     replica.afterUselessEviction = wasUseful ? null : after;
+    replica.collectionsBetweenEvictions =
+        wasUseful ? 0 : 2 * replica.collectionsBetweenEvictions + FIRST_RETRY_COLLECTIONS;
   }
 
   private static @Nullable StoredReplica best(
@@ -128,7 +132,7 @@ final class Evictor {
     return best;
   }
 
-  /** A few keys that change often make the estimate too low, so each replica is worth one try. */
+  /** A few keys that change often make the estimate too low, so each replica is worth one try, and further ones ever more rarely. */
   private static long gain(StoredReplica replica) {
     Size size = replica.state.size();
     Size useless = replica.afterUselessEviction;
@@ -136,6 +140,7 @@ final class Evictor {
     boolean isWorthTrying =
         useless == null
             || size.rowMemory() > 2 * useless.rowMemory()
+            || size.collections() - useless.collections() > replica.collectionsBetweenEvictions
             || (size.collections() != useless.collections() && size.evictableMemory() > 2 * least);
     return isWorthTrying ? size.evictableMemory() + least : 0;
   }

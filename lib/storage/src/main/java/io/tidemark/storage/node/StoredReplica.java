@@ -47,6 +47,9 @@ final class StoredReplica {
   /** Its size after the last eviction, if that freed next to nothing. */
   volatile @Nullable Size afterUselessEviction;
 
+  /** How long to wait after that, whatever the estimate says. */
+  volatile long collectionsBetweenEvictions;
+
   private final AtomicBoolean isClaimed = new AtomicBoolean();
 
   /**
