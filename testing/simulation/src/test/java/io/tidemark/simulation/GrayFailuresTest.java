@@ -207,11 +207,8 @@ class GrayFailuresTest {
     assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
   }
 
-  private String name;
-  @org.junit.jupiter.api.BeforeEach void nm(org.junit.jupiter.api.TestInfo i) { name = i.getTestMethod().get().getName() + i.getDisplayName(); }
-  private void assertFresh(List<Long> ages) {
+  private static void assertFresh(List<Long> ages) {
     List<Long> later = ages.subList((int) ofSeconds(4).dividedBy(SAMPLE), ages.size());
-    System.out.println("AGES " + name + " " + ages.stream().max(Long::compare) + later.stream().max(Long::compare) + later.stream().sorted().toList().get(later.size() / 2));
     assertThat(ages.stream().max(Long::compare).orElseThrow()).isLessThan(3000);
     assertThat(later.stream().max(Long::compare).orElseThrow()).as("later").isLessThan(2000);
   }
