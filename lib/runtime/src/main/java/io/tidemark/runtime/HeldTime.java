@@ -5,12 +5,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Adds up for how long something has lately been overdue. One spell that is over counts for little
- * however long it was, so only a trouble that repeats or lasts adds up to much. Safe from any
+ * Adds up for how long something has lately been overdue. The longest spell that is over counts for little, so only a trouble that repeats or lasts adds up to much. Safe from any
  * thread.
  */
 public final class HeldTime {
-  /** The most that a spell counts for, unless it has lasted a second and still goes on. */
+  /** The most that the longest spell counts for, unless it has lasted a second and still goes on. */
   public static final long SPELL_NANOS = Duration.ofMillis(400).toNanos();
 
   /** How far back it looks. */
@@ -62,12 +61,14 @@ public final class HeldTime {
     long due = dueNanos.isEmpty() ? now + WINDOW_NANOS : dueNanos.getFirst();
     overdueSince(due);
     long sum = 0;
+    long longest = 0;
     for (Spell spell : spells) {
       long length = spell.toNanos - spell.fromNanos;
       long inWindow = Math.clamp(WINDOW_NANOS - (now - spell.toNanos), 0, length);
       boolean lasts = spell.toNanos - due > 0 && length >= LASTING_NANOS;
-      sum += lasts ? inWindow : Math.min(inWindow, SPELL_NANOS);
+      sum += inWindow;
+      longest = lasts ? longest : Math.max(longest, inWindow);
     }
-    return sum;
+    return sum - Math.max(0, longest - SPELL_NANOS);
   }
 }

@@ -40,6 +40,13 @@ class HeldTimeTest implements Clock {
   }
 
   @Test
+  void onlyTheLongestOfSeveralIsForgiven() {
+    waitFor(800);
+    waitFor(900);
+    assertThat(heldMillis()).isEqualTo(700 + 400);
+  }
+
+  @Test
   void anAnswerAlsoEndsTheWaitForOneThatWasLost() {
     var _ = held.begin(ALLOWANCE);
     millis += 100;
