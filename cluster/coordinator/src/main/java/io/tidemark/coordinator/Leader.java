@@ -505,7 +505,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** To run the epochs again is quicker than to wait long for a slow worker's last ones. */
   private Optional<String> judgeHandOver(EpochDriver driver) {
     // A large cluster's rollback costs more.
-    long patienceNanos = timings().lateCommitNanos() + 4 * timings().overhead().toNanos();
+    long patienceNanos = PlacementLimits.LATE_COMMIT_NANOS + 4 * timings().overhead().toNanos();
     return finishing().stream()
         .filter(node -> placementManager.trust().leftOutFor(node).toNanos() > patienceNanos)
         .filter(_ -> driver.overdueNanos() > timings().roundTrip().toNanos())

@@ -46,6 +46,9 @@ public final class PlacementLimits {
   /** A worker that has taken in no newer placement for this long cannot be given replicas. */
   public static final Duration DEAF = Duration.ofSeconds(5);
 
+  /** An epoch whose commit takes longer than this after its barrier is late. */
+  public static final long LATE_COMMIT_NANOS = Duration.ofMillis(333).toNanos();
+
   /** For so long after its start, a process still loads and compiles much of its code. */
   public static final Duration YOUNG = Duration.ofSeconds(20);
 

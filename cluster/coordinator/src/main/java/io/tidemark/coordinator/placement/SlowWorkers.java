@@ -129,7 +129,7 @@ public final class SlowWorkers {
       Placement placement, ReplicaIndex replicas, CommittedEpoch latest, Optional<Holdup> holdup) {
     Timings timings = placement.grid().timings();
     if (holdup.isEmpty()
-        || holdup.get().overdueNanos() > timings.lateCommitNanos()
+        || holdup.get().overdueNanos() > PlacementLimits.LATE_COMMIT_NANOS
         || timings.isBehind(latest.lagMillis())) {
       commitIsLate();
     }
