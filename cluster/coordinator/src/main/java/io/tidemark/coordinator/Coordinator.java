@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.runtime.Standstills;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -31,6 +30,7 @@ import io.tidemark.runtime.LoopPool;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Standstills;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Compaction;

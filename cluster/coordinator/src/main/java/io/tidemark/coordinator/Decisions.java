@@ -3,7 +3,6 @@ package io.tidemark.coordinator;
 import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.ReliableWorkers;
-import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.state.ClusterState;
@@ -15,8 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The leader's controllers, whose present outputs are the rows of {@code tidemark.decisions}. */
-record Decisions(
-    EpochSizer pacing, PartitionAssigner readers, ReliableWorkers trust) {
+record Decisions(EpochSizer pacing, PartitionAssigner readers, ReliableWorkers trust) {
   List<Decision> list(ClusterState state, WorkerHeartbeats workers) {
     Timings timings = state.placement().grid().timings();
     long lagMillis = state.history().latest().lagMillis();
@@ -30,7 +28,9 @@ record Decisions(
         new Decision(
             "shards_with_two_copies",
             null,
-            state.placement().shards().stream().filter(shard -> shard.inSync().size() == 2).count()));
+            state.placement().shards().stream()
+                .filter(shard -> shard.inSync().size() == 2)
+                .count()));
     InputQuota quota = InputQuota.of(state, workers);
     all.add(
         new Decision(

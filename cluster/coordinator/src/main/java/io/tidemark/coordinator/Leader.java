@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.placement.Cause;
-import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -15,10 +13,12 @@ import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
 import io.tidemark.coordinator.pacing.EpochSizer;
+import io.tidemark.coordinator.placement.Cause;
 import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
+import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.GatewayLeases;
@@ -290,7 +290,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       notifier.check();
       membershipManager.check(finishing());
       gateways.forget(membershipManager.departures()::isGoneAndStopped);
-      slowWorkers().review(state.placement(), replicas(), state.history().latest(), driver().map(EpochDriver::holdup));
+      slowWorkers()
+          .review(
+              state.placement(),
+              replicas(),
+              state.history().latest(),
+              driver().map(EpochDriver::holdup));
       considerRivals();
       supervise();
       expirePins();
@@ -409,8 +414,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
   private void considerRivals() {
     List<NodeId> rivals =
-        reach.betterPlaced(
-            state.placement(), obstacle() != null, slowWorkers().areCommitsLate());
+        reach.betterPlaced(state.placement(), obstacle() != null, slowWorkers().areCommitsLate());
     membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
     if (watch.seemsCutOff()) {
       membershipManager.voterChange().tryNext();
@@ -497,7 +501,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         && replicas().lacksReplicas()) {
       trouble = Optional.of("a shard has too few copies");
     }
-    trouble = trouble.or(driver::whyRollBack).or(() -> judgeHandOver(driver)).or(() -> judgeStall(driver));
+    trouble =
+        trouble
+            .or(driver::whyRollBack)
+            .or(() -> judgeHandOver(driver))
+            .or(() -> judgeStall(driver));
     trouble.ifPresent(this::recover);
     return trouble.isEmpty();
   }
@@ -526,9 +534,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return stalls
         .judge(driver.holdup().believing(workers::isPrompt), timings())
         .map(verdict -> {
-          verdict
-              .culprits()
-              .forEach(node -> placementManager.trust().withdraw(node, Cause.HANG));
+          verdict.culprits().forEach(node -> placementManager.trust().withdraw(node, Cause.HANG));
           return "the epoch after %d waits for %s"
               .formatted(
                   proposed.epoch(),

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.KnownHistory;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.Strain;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;

@@ -1,17 +1,17 @@
 package io.tidemark.protocol;
 
 import io.tidemark.protocol.ToCoordinator.LinkDelay;
-import io.tidemark.runtime.Platform;
-import java.util.function.LongFunction;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * Pings the peers that a late epoch waits for. A ping queues behind the epoch's messages, and is
@@ -99,8 +99,7 @@ public final class LinkProbes {
     }
     awaited.stream().limit(MOST_AWAITED).forEach(node -> watch(node, false));
     allowance = placement.grid().timings().roundTrip();
-    peers.forEach((node, peer) ->
-        network.send(node, channel, ping.apply(peer.ask())));
+    peers.forEach((node, peer) -> network.send(node, channel, ping.apply(peer.ask())));
   }
 
   public void answered(NodeId from, long dueNanos) {
@@ -113,7 +112,8 @@ public final class LinkProbes {
   /** Returns for how long each watched peer's answers have lately been overdue. */
   public SortedMap<NodeId, LinkDelay> delays() {
     SortedMap<NodeId, LinkDelay> held = new TreeMap<>();
-    peers.forEach((node, peer) -> held.put(node, new LinkDelay(peer.held.nanos(), peer.queued.nanos(), peer.isSample)));
+    peers.forEach((node, peer) ->
+        held.put(node, new LinkDelay(peer.held.nanos(), peer.queued.nanos(), peer.isSample)));
     return held;
   }
 

@@ -95,7 +95,10 @@ public sealed interface ToCoordinator {
    */
   record LinkDelay(long nanos, long queuedNanos, boolean isSample) {
     public LinkDelay max(LinkDelay other) {
-      return new LinkDelay(Math.max(nanos, other.nanos), Math.max(queuedNanos, other.queuedNanos), isSample || other.isSample);
+      return new LinkDelay(
+          Math.max(nanos, other.nanos),
+          Math.max(queuedNanos, other.queuedNanos),
+          isSample || other.isSample);
     }
   }
 

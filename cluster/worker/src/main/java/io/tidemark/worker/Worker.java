@@ -1,11 +1,11 @@
 package io.tidemark.worker;
 
-import io.tidemark.protocol.LinkProbes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.LinkProbes;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ReplicaDigest;
@@ -134,7 +134,8 @@ public final class Worker {
     utilisation = new Utilisation(platform.clock());
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());
     links = new LinkProbes(platform, Channel.DATA, due -> new DataMessage.Ping(due, false));
-    reports = new StatusReports(platform, control, uplink, settings, utilisation, links, this::standing);
+    reports =
+        new StatusReports(platform, control, uplink, settings, utilisation, links, this::standing);
     history = new HistoryKeeper(platform, control, settings.roster(), reports::changed);
     SharedSources workerSources = new SharedSources(connectors, platform.clock(), settings.lanes());
     Overruns overruns = new Overruns(platform.clock());
@@ -239,11 +240,7 @@ public final class Worker {
   private void listen() {
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(Channel.FEED, FeedMessage.class, control, feeds::receive);
-    network.listen(
-        Channel.DATA,
-        DataMessage.class,
-        control,
-        this::receiveData);
+    network.listen(Channel.DATA, DataMessage.class, control, this::receiveData);
     network.listen(
         Channel.COPY,
         ReplicaMessage.class,
@@ -300,7 +297,8 @@ public final class Worker {
         uplink.bypassRelay();
         reports.changed();
       }
-      case ToWorker.Ping(long dueNanos) -> network.send(from, Channel.COORDINATOR, new ToCoordinator.Pong(dueNanos));
+      case ToWorker.Ping(long dueNanos) ->
+          network.send(from, Channel.COORDINATOR, new ToCoordinator.Pong(dueNanos));
       case ToWorker.RollCall order -> rollCalls.start(from, order);
       case ToWorker.ListKeys order -> reads.receive(from, order);
       case ToWorker.Hail hail -> rollCalls.receive(from, hail);
@@ -451,8 +449,10 @@ public final class Worker {
     boolean isOnTime = platform.clock().nanos() - noticeNanos < timings.resend().toNanos();
     Generation current = generation;
     ToWorker.Committed notice = committed;
-    boolean isLate = !resting && (!isOnTime || (notice != null && timings.isBehind(notice.lagMillis())));
-    links.tick(isLate && current != null ? current.work().waitingFor().nodes() : List.of(), placement);
+    boolean isLate =
+        !resting && (!isOnTime || (notice != null && timings.isBehind(notice.lagMillis())));
+    links.tick(
+        isLate && current != null ? current.work().waitingFor().nodes() : List.of(), placement);
     Duration pause = isOnTime ? Collections.max(List.of(TICK, timings.heartbeat())) : TICK;
     return resting ? RESTING_TICK : pause;
   }

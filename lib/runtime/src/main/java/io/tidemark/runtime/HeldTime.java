@@ -5,11 +5,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Adds up for how long something has lately been overdue. The longest spell that is over counts for little, so only a trouble that repeats or lasts adds up to much. Safe from any
- * thread.
+ * Adds up for how long something has lately been overdue. The longest spell that is over counts for
+ * little, so only a trouble that repeats or lasts adds up to much. Safe from any thread.
  */
 public final class HeldTime {
-  /** The most that the longest spell counts for, unless it has lasted a second and still goes on. */
+  /**
+   * The most that the longest spell counts for, unless it has lasted a second and still goes on.
+   */
   public static final long SPELL_NANOS = Duration.ofMillis(400).toNanos();
 
   /** How far back it looks. */

@@ -1,21 +1,21 @@
 package io.tidemark.fakes;
 
-import java.util.function.ToLongFunction;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -191,7 +191,9 @@ public final class SimulatedNetwork {
     }
     Duration delay = next.delay.plus(impairment.delay).plusMillis(heldMillis);
     scheduler.after(
-        next.bytes.length * 1_000_000_000L / impairment.bytesPerSecond.applyAsLong(connection.channel),
+        next.bytes.length
+            * 1_000_000_000L
+            / impairment.bytesPerSecond.applyAsLong(connection.channel),
         () -> {
           send(connection, new Sent(queue.remove().bytes, delay));
           if (queue.isEmpty()) {

@@ -1,20 +1,20 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.api.Tag;
-import java.util.random.RandomGenerator;
-import io.tidemark.router.Snapshot;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.router.Snapshot;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -217,7 +217,8 @@ class GrayFailuresTest {
     Duration end = nodes.simulation.now().plusSeconds(seconds);
     while (nodes.simulation.now().compareTo(end) < 0) {
       // This ends between two stops.
-      nodes.simulation.runFor(ofMillis(1080 - (nodes.simulation.now().toMillis() - struckMillis) % 100));
+      nodes.simulation.runFor(
+          ofMillis(1080 - (nodes.simulation.now().toMillis() - struckMillis) % 100));
       assertThat(nodes.nodesWhere(LEFT_OUT)).isEmpty();
       assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
     }
@@ -235,11 +236,7 @@ class GrayFailuresTest {
   private List<Long> ages(Duration length, int gateway) {
     List<Long> ages = new ArrayList<>();
     for (long sample = length.dividedBy(SAMPLE); sample > 0; sample--) {
-      var _ =
-          nodes
-              .session(gateway)
-              .latest()
-              .thenAccept(this::noteServed);
+      var _ = nodes.session(gateway).latest().thenAccept(this::noteServed);
       nodes.simulation.runFor(SAMPLE);
       ages.add(Math.max(0, nodes.simulation.now().toMillis() - wires.firstArrivalFrom(served)));
     }

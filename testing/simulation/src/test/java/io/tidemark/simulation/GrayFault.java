@@ -1,14 +1,14 @@
 package io.tidemark.simulation;
 
-import io.tidemark.runtime.Channel;
-import java.util.Set;
 import static java.time.Duration.ofMillis;
 
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.runtime.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
@@ -67,7 +67,8 @@ enum GrayFault {
         case SLOW_LINK, SLOW_LINKS ->
             impair(peers, new SimulatedNetwork.Impairment(ofMillis(200), 0, _ -> Long.MAX_VALUE));
         case LOSSY_LINK, LOSSY_LINKS ->
-            impair(peers, new SimulatedNetwork.Impairment(Duration.ZERO, 0.05, _ -> Long.MAX_VALUE));
+            impair(
+                peers, new SimulatedNetwork.Impairment(Duration.ZERO, 0.05, _ -> Long.MAX_VALUE));
         case NARROW_LINK, NARROW_LINKS -> narrow(peers, Set.of(Channel.DATA, Channel.COPY));
         case NARROW_CONTROL -> narrow(peers, Set.of(Channel.WORKER, Channel.COORDINATOR));
       }

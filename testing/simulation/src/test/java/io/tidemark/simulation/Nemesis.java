@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.function.IntFunction;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNetwork;
 import io.tidemark.fakes.SimulatedNode;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**

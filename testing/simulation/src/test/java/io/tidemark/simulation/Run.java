@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.slf4j.LoggerFactory;
-import org.slf4j.MDC;
 
 /** One seed: a cluster under load and faults, and then healed. */
 final class Run {

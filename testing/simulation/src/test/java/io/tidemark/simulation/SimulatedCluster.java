@@ -1,7 +1,5 @@
 package io.tidemark.simulation;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.MDC;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
@@ -30,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 
 /** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
 final class SimulatedCluster {

@@ -36,7 +36,8 @@ public final class Broadcast {
   private final Map<Integer, NodeId> relays = new HashMap<>();
   private long relayedNanos;
 
-  public Broadcast(Platform platform, ClusterState state, WorkerHeartbeats workers, ReliableWorkers trust) {
+  public Broadcast(
+      Platform platform, ClusterState state, WorkerHeartbeats workers, ReliableWorkers trust) {
     network = platform.network();
     clock = platform.clock();
     relayedNanos = clock.nanos();

@@ -275,11 +275,7 @@ public final class EpochDriver {
             : sealed
                 ? List.of()
                 : epochs.stream().skip(1).findFirst().orElseThrow().unopened(workers);
-    return new StallDetector.Holdup(
-        overdueNanos,
-        inSync.size(),
-        stragglers,
-        deaf);
+    return new StallDetector.Holdup(overdueNanos, inSync.size(), stragglers, deaf);
   }
 
   /** Does whatever is due. */

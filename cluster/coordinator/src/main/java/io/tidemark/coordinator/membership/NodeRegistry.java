@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.membership;
 
-import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
+import io.tidemark.coordinator.placement.SlowWorkers;
 import io.tidemark.coordinator.state.CatalogRoom;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.NodeRelease;

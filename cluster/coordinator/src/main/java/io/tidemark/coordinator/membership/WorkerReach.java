@@ -1,17 +1,17 @@
 package io.tidemark.coordinator.membership;
 
 import io.tidemark.coordinator.placement.ReliableWorkers;
-import io.tidemark.runtime.Platform;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * Notices that the leader holds commits back itself, or is cut off from the workers in either direction, while
- * it still has its majority of the coordinators and so would never be deposed.
+ * Notices that the leader holds commits back itself, or is cut off from the workers in either
+ * direction, while it still has its majority of the coordinators and so would never be deposed.
  */
 public final class WorkerReach {
   /** Coordinators do not all notice a worker's failure, or its return, at the same moment. */
@@ -31,7 +31,8 @@ public final class WorkerReach {
   /** A version of the placement that was sent at {@link #heardNanos}. */
   private long sentVersion;
 
-  public WorkerReach(Platform platform, WorkerHeartbeats workers, NodeRegistry register, ReliableWorkers trust) {
+  public WorkerReach(
+      Platform platform, WorkerHeartbeats workers, NodeRegistry register, ReliableWorkers trust) {
     clock = platform.clock();
     self = platform.network().self();
     this.trust = trust;

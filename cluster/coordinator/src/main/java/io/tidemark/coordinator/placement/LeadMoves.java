@@ -25,10 +25,7 @@ final class LeadMoves {
   private List<Object> levelFor = List.of();
 
   LeadMoves(
-      WorkerHeartbeats workers,
-      LeavingNodes leavers,
-      ReliableWorkers trust,
-      Weights weights) {
+      WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust, Weights weights) {
     this.workers = workers;
     this.leavers = leavers;
     this.trust = trust;

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.runtime.Platform;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
@@ -9,6 +8,7 @@ import io.tidemark.protocol.Redundancy;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.Timings;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;

@@ -42,11 +42,16 @@ public final class Probation<K> {
           last == null
               ? firstNanos
               : Math.min(2 * last.lengthNanos, PlacementLimits.LONGEST_PROBATION.toNanos());
-      terms.put(offender, new Term(applies(offender) ? now - served(offender).toNanos() : now, now + length, length));
+      terms.put(
+          offender,
+          new Term(
+              applies(offender) ? now - served(offender).toNanos() : now, now + length, length));
     }
   }
 
-  /** Has the running term count from now, and last at least a quarter as long as the offence has. */
+  /**
+   * Has the running term count from now, and last at least a quarter as long as the offence has.
+   */
   void prolong(K offender) {
     Term term = terms.get(offender);
     if (term != null && applies(offender)) {

@@ -41,11 +41,7 @@ final class Reassignment {
   /** Since when a worker has reported this version of the placement, although there is a newer. */
   private record Outdated(long incarnation, long version, long sinceNanos) {}
 
-  Reassignment(
-      Clock clock,
-      WorkerHeartbeats workers,
-      LeavingNodes leavers,
-      ReliableWorkers trust) {
+  Reassignment(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers, ReliableWorkers trust) {
     this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
@@ -131,7 +127,10 @@ final class Reassignment {
   private List<List<NodeId>> unblock(
       Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
-        node -> isPresent(node) ? usable.contains(node) || !trust.isLeftOut(node) : downNanos(node) < PlacementLimits.GATHER.toNanos();
+        node ->
+            isPresent(node)
+                ? usable.contains(node) || !trust.isLeftOut(node)
+                : downNanos(node) < PlacementLimits.GATHER.toNanos();
     // A shard whose replicas were all put on one machine is settled, and blocked all the same.
     IntStream suspects =
         replicas.lacksReplicas() || replicas.inSyncNodes().stream().anyMatch(trust::isLeftOut)
@@ -212,8 +211,8 @@ final class Reassignment {
   }
 
   /**
-   * Leaves out the workers that keep holding commits back, unless failures have
-   * left too few others, and those that are to go, unless commits cannot do without them.
+   * Leaves out the workers that keep holding commits back, unless failures have left too few
+   * others, and those that are to go, unless commits cannot do without them.
    */
   private List<NodeId> usable(Placement placement) {
     List<NodeId> up = workers.up().stream().filter(this::isPresent).toList();

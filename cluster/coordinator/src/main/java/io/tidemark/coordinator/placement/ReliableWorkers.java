@@ -1,19 +1,19 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which running workers the cluster relies on. The others lead nothing, and commits do not wait for
@@ -99,13 +99,11 @@ public final class ReliableWorkers {
 
   /**
    * Returns whether commits should wait for a node's replicas. One that is about to stop is relied
-   * on as little as one that has held commits back. One that has proved to be only far costs each commit a single
-   * round trip, which a third copy is worth.
+   * on as little as one that has held commits back. One that has proved to be only far costs each
+   * commit a single round trip, which a third copy is worth.
    */
   public boolean isTrusted(NodeId node) {
-    return workers.isUp(node)
-        && !leavers.isStopping(node)
-        && (!isLeftOut(node) || isOnlyFar(node));
+    return workers.isUp(node) && !leavers.isStopping(node) && (!isLeftOut(node) || isOnlyFar(node));
   }
 
   private boolean isOnlyFar(NodeId node) {

@@ -1,27 +1,27 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.protocol.ToCoordinator.LinkDelay;
 import static java.util.Objects.requireNonNull;
-import io.tidemark.protocol.Timings;
-import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.ToWorker;
-import io.tidemark.protocol.LinkProbes;
+
 import io.tidemark.coordinator.placement.StallDetector.Holdup;
-import java.util.Optional;
-import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Platform;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.LinkProbes;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Delays;
+import io.tidemark.protocol.ToCoordinator.LinkDelay;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * whose machine, disk or links have kept the epochs waiting far longer than the median worker's.
  * Time spent on work never counts, since the work would only move along.
  *
- * <p>It goes by the workers' latest {@link Delays}, so a new leader comes to the same verdict at once. It only withdraws trust: {@link RecoveryRules} still says which replicas a commit needs.
+ * <p>It goes by the workers' latest {@link Delays}, so a new leader comes to the same verdict at
+ * once. It only withdraws trust: {@link RecoveryRules} still says which replicas a commit needs.
  */
 public final class SlowWorkers {
   /** More than one spell can add up to, so that a single pause names nobody. */
@@ -147,7 +148,9 @@ public final class SlowWorkers {
         trust.withdraw(node, Cause.SILENCE);
       }
     }
-    if (workers.isUp(network.self()) ? reports.containsKey(network.self()) : workers.hasBeenAwake()) {
+    if (workers.isUp(network.self())
+        ? reports.containsKey(network.self())
+        : workers.hasBeenAwake()) {
       Delays own = reports.getOrDefault(network.self(), Delays.NONE);
       SortedMap<NodeId, LinkDelay> all = links.delays();
       own.links().forEach((peer, delay) -> all.merge(peer, delay, LinkDelay::max));
@@ -192,7 +195,8 @@ public final class SlowWorkers {
       return false;
     }
     relied.remove(worst.node);
-    if (!standsOut(worst.nanos() / doubt(worst.node), usualNanos(relied)) || !canSpare(worst.node)) {
+    if (!standsOut(worst.nanos() / doubt(worst.node), usualNanos(relied))
+        || !canSpare(worst.node)) {
       return false;
     }
     trust.withdraw(worst.node, worst.cause());

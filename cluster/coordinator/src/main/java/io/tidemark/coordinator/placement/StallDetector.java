@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
@@ -18,8 +16,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Decides when to give up on a commit that does not come, although every node's heartbeat arrives and {@link SlowWorkers} has not helped. A node is
- * blamed only if the evidence points at it and not at most of the others too.
+ * Decides when to give up on a commit that does not come, although every node's heartbeat arrives
+ * and {@link SlowWorkers} has not helped. A node is blamed only if the evidence points at it and
+ * not at most of the others too.
  */
 public final class StallDetector {
 
@@ -52,16 +51,12 @@ public final class StallDetector {
    * @param deaf those whose reports show that the leader's messages do not reach them
    */
   public record Holdup(
-      long overdueNanos,
-      int nodes,
-      SortedMap<NodeId, Wait> stragglers,
-      List<NodeId> deaf) {
+      long overdueNanos, int nodes, SortedMap<NodeId, Wait> stragglers, List<NodeId> deaf) {
     /** Drops the word of nodes whose reports are late. Their silence is judged elsewhere. */
     public Holdup believing(Predicate<NodeId> isPrompt) {
       SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
       believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
-      return new Holdup(
-          overdueNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+      return new Holdup(overdueNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
     }
 
     Holdup without(long excusedNanos) {
@@ -153,8 +148,7 @@ public final class StallDetector {
       // When all are short of CPU time, they take turns at being the last.
       boolean standsOut =
           atWork.stream().anyMatch(node -> 4 * workedNanos.getOrDefault(node, 0L) > 3 * limitNanos);
-      return holdup.overdueNanos
-              > (standsOut ? limitNanos : 2 * limitNanos)
+      return holdup.overdueNanos > (standsOut ? limitNanos : 2 * limitNanos)
           ? rollBack(atWork)
           : Optional.empty();
     }

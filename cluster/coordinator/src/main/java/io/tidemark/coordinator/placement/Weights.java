@@ -11,8 +11,8 @@ import java.util.Map;
  * The one rule that moves work. A worker's weight sets its share of leads and partitions. It
  * remembers at which weight each worker is as busy as the median. While ingest is behind, one that
  * is clearly busier falls towards that weight. Any other gains a step at each review, as far as it
- * would not then stand out. That eases in a process whose code is still cold, relieves a slow or hot
- * one, and gives the work back afterwards.
+ * would not then stand out. That eases in a process whose code is still cold, relieves a slow or
+ * hot one, and gives the work back afterwards.
  */
 final class Weights {
   /** How much of the past a review keeps, as the lanes' measure of how busy they are does. */

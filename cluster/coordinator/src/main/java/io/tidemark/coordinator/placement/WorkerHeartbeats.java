@@ -170,7 +170,8 @@ public final class WorkerHeartbeats {
   void endLeniency(NodeId node) {
     heard.computeIfPresent(
         node,
-        (_, last) -> new Heard(last.status, last.direct, last.atNanos, last.atNanos, last.firstNanos));
+        (_, last) ->
+            new Heard(last.status, last.direct, last.atNanos, last.atNanos, last.firstNanos));
   }
 
   /**

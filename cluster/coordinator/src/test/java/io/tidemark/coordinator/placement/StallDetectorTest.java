@@ -41,28 +41,27 @@ class StallDetectorTest {
   @Test
   void cyIsBlamedAfterASecondIfBothOthersLackHerRows() {
     assertThat(stall(Map.of(ANN, waitsFor(CY), BOB, waitsFor(CY)), List.of()))
-        .isEqualTo(new Outcome(1050, new Verdict(List.of(CY))) );
+        .isEqualTo(new Outcome(1050, new Verdict(List.of(CY))));
   }
 
   @Test
   void oneLostMessageBlamesNobodyUnlessItHappensAgain() {
     assertThat(stall(Map.of(ANN, waitsFor(CY)), List.of()).verdict)
-        .isEqualTo(new Verdict(List.of())) ;
+        .isEqualTo(new Verdict(List.of()));
     assertThat(stall(Map.of(ANN, waitsFor(CY)), List.of()))
-        .isEqualTo(new Outcome(2050, new Verdict(List.of(CY))) );
+        .isEqualTo(new Outcome(2050, new Verdict(List.of(CY))));
   }
 
   @Test
   void aWorkerThatHearsNoBarrierIsBlamedSooner() {
     assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), List.of(CY)))
-        .isEqualTo(new Outcome(700, new Verdict(List.of(CY))) );
+        .isEqualTo(new Outcome(700, new Verdict(List.of(CY))));
   }
 
   @Test
   void aWorkerThatHasJustWokenFromAPauseIsNotTakenForDeaf() {
     var holdup =
-        new StallDetector.Holdup(
-            900_000_000, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
+        new StallDetector.Holdup(900_000_000, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
 
     assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
   }
@@ -70,25 +69,19 @@ class StallDetectorTest {
   @Test
   void workThatIsMerelySlowGetsSixSeconds() {
     assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), List.of()))
-        .isEqualTo(new Outcome(6050, new Verdict(List.of(CY))) );
+        .isEqualTo(new Outcome(6050, new Verdict(List.of(CY))));
   }
 
   @Test
   void aWorkerIsNotBlamedForTheTimeThatOthersTookBeforeIt() {
     var holdup =
         new StallDetector.Holdup(
-            5_000_000_000L,
-            3,
-            new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))),
-            List.of());
+            5_000_000_000L, 3, new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))), List.of());
     assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
 
     holdup =
         new StallDetector.Holdup(
-            7_000_000_000L,
-            3,
-            new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)),
-            List.of());
+            7_000_000_000L, 3, new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)), List.of());
     assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
   }
 
@@ -120,9 +113,7 @@ class StallDetectorTest {
   private Outcome stall(Map<NodeId, Wait> stragglers, List<NodeId> deaf) {
     for (long overdue = STEP_NANOS; ; overdue += STEP_NANOS) {
       nanos += STEP_NANOS;
-      var holdup =
-          new StallDetector.Holdup(
-              overdue, 3, new TreeMap<>(stragglers), deaf);
+      var holdup = new StallDetector.Holdup(overdue, 3, new TreeMap<>(stragglers), deaf);
       Optional<Verdict> verdict = stalls.judge(holdup, Timings.DIRECT);
       if (verdict.isPresent()) {
         return new Outcome(Duration.ofNanos(overdue).toMillis(), verdict.get());

@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.NodeId;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

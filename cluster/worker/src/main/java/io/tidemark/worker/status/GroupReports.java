@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * The reports that a relay has gathered. They go on as soon as the last worker of the group has
- * taken a step that a commit waits for, soon after any other has, and otherwise after a while. It belongs to the control
- * loop.
+ * taken a step that a commit waits for, soon after any other has, and otherwise after a while. It
+ * belongs to the control loop.
  */
 final class GroupReports {
   private static final Duration GATHER_NEWS = Duration.ofMillis(20);

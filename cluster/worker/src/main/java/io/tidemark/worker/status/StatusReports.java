@@ -1,10 +1,8 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.protocol.LinkProbes;
-import io.tidemark.runtime.Standstills;
-import io.tidemark.runtime.Platform;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.KnownHistory;
+import io.tidemark.protocol.LinkProbes;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.Timings;
@@ -12,6 +10,8 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Standstills;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;

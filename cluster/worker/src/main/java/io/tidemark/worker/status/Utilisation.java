@@ -1,7 +1,7 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

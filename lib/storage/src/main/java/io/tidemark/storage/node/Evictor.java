@@ -132,7 +132,10 @@ final class Evictor {
     return best;
   }
 
-  /** A few keys that change often make the estimate too low, so each replica is worth one try, and further ones ever more rarely. */
+  /**
+   * A few keys that change often make the estimate too low, so each replica is worth one try, and
+   * further ones ever more rarely.
+   */
   private static long gain(StoredReplica replica) {
     Size size = replica.state.size();
     Size useless = replica.afterUselessEviction;
