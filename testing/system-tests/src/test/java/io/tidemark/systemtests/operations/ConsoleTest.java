@@ -37,21 +37,22 @@ import org.openqa.selenium.interactions.Actions;
 @Timeout(90)
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=f()>";
-  private static final Instant START = Instant.now();
 
   @TempDir static Path dir;
   private static SecuredCluster cluster;
   private static ConsolePage page;
+  private static Instant started;
 
   @BeforeAll
   static void start() throws SQLException {
     cluster = SecuredCluster.start(dir);
+    started = Instant.now();
     page = ConsolePage.start(dir.resolve("browser"));
     try (Connection sql = cluster.connect(0, "tidemark", cluster.password())) {
       run(
           sql,
           "CREATE SOURCE orders (item_id BIGINT) WITH (connector = 'marketplace', stream = 'orders', rate = '1000', start = '%s')"
-              .formatted(START));
+              .formatted(started));
       run(sql, "CREATE MATERIALIZED VIEW \"%s\" AS SELECT count(*) FROM orders".formatted(MARKUP));
       run(sql, "CREATE USER reader PASSWORD 'pässword'");
       run(sql, "GRANT pg_read_all_data TO reader");
@@ -422,7 +423,7 @@ class ConsoleTest {
             .mapToObj("CREATE VIEW crowd_%d AS TABLE crowd"::formatted)
             .collect(Collectors.joining(";")),
         "CREATE SOURCE last (item_id BIGINT) WITH (connector = 'marketplace', stream = 'orders', rate = '10', start = '%s')"
-            .formatted(START),
+            .formatted(started),
         "CREATE MATERIALIZED VIEW last_count AS SELECT count(*) FROM last",
         "ALTER SOURCE last PAUSE");
     try {
