@@ -45,3 +45,22 @@ A stored text keeps its path, and its inputs by id, so `SET SCHEMA`, renames and
 | `SET SCHEMA` fails if the key's name is taken there | Not followed. |
 
 I guessed that `DROP USER` could simply refuse as PostgreSQL's does. The tests of release 0.5.0 drop users who still have `CONNECT`, `USAGE` and `SELECT`, as its manual allowed. So `DROP USER` revokes what that release could grant, and `DROP ROLE` refuses for anything. Another old test showed worse: a demoted administrator could still drop the tables that it had made, since it now owned them. With the word `USER`, those in `public` go to `tidemark`.
+
+## What a point query pays
+
+One node, 32 `pgbench` connections with a prepared look-up, the node's CPU time per query, old and new in turn on a busy machine:
+
+| User | Before, µs | First version, µs |
+| --- | --- | --- |
+| `tidemark` | 11.2, 11.1, 10.1, 11.4, 10.9 | 10.6, 9.9, 9.3, 10.0, 11.4 |
+| With a grant | 11.9, 10.9, 10.6, 11.4, 10.7 | 13.5, 10.7, 11.2, 12.0, 12.4 |
+
+I had guessed that the check would cost 50 ns, and the second row said otherwise. Timed alone in one thread, the plan's look-up and the two checks of a short query took:
+
+| User | Before, ns | First version, ns | With `LastVerdict`, ns |
+| --- | --- | --- | --- |
+| `tidemark` | 6 to 70 | 64 to 104 | 22 to 27 |
+| With a grant, the only user | 180 to 240 | 880 to 1,230 | 55 to 59 |
+| With a grant, one of 1,000 | 13,700 to 14,500 | 890 to 920 | 38 to 48 |
+
+`LastVerdict` keeps one verdict for each event loop. Where users or texts alternate it misses, and a query then pays up to the middle column. That is more than before only while a cluster has under about 50 users, since the old code searched the list of users, and the new one has an index.

@@ -111,16 +111,7 @@ public final class Executions {
         && !plan.onlyCommands();
   }
 
-  /**
-   * Throws if a {@linkplain Plan#isShortQuery short query} may not run, and returns any limits to
-   * what it shows.
-   */
-  public static @Nullable Restriction checkShortQuery(
-      Cluster cluster, Actor user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
-    Restriction restriction = Privileges.check(cluster, user, plan);
-    Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
-    return restriction;
-  }
+  
 
   /** Starts a short query that has been checked, as a transaction of its own. */
   public static Execution startShortQuery(

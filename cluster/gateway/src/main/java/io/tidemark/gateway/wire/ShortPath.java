@@ -211,8 +211,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   @Override
   public Outlook outlook(Catalog newest) {
     Profile own = requireNonNull(profile);
-    return new Outlook(
-        own.zone(), own.path().in(newest, newest, own.user().role()), Actor.BUILT_IN);
+ return shared.verdict.outlook(own.user(), own.path(), own.zone(), newest);
   }
 
   @Override

@@ -148,7 +148,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   }
 
   private @Nullable Restriction check(Snapshot snapshot) {
-    return Executions.checkShortQuery(
+    return shared.verdict.check(
         shared.services.cluster(),
         profile.user(),
         profile.maxStaleness(),

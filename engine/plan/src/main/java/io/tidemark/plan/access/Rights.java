@@ -1,5 +1,6 @@
 package io.tidemark.plan.access;
 
+import java.util.Set;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
@@ -75,13 +76,13 @@ public record Rights(Permissions in, String role, boolean isAdministrator, Roles
   }
 
   private boolean readsWithoutList(Relation relation) {
-    for (String name : held.roles()) {
+    for (String name : in.grants().byGrantee().isEmpty() ? Set.<String>of() : held.roles()) {
       if (in.grants()
           .has(name.isEmpty() ? Grants.PUBLIC : new Grantee.Named(name), relation.id())) {
         return true;
       }
     }
-    return CatalogSchema.find(relation.id()).isPresent();
+    return relation.id().value() < Catalog.FIRST_USER_ID && CatalogSchema.find(relation.id()).isPresent();
   }
 
   /** Returns false if there is no such schema. */

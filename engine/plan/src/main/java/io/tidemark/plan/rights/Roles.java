@@ -107,7 +107,7 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
           .filter(role -> find(role) == null)
           .forEach(role -> BuiltInRole.named(role).ifPresent(powers::add));
       roles.add(Acl.EVERYBODY);
-      known = new Held(roles, powers);
+      known = new Held(Set.copyOf(roles), powers);
       inherited.put(name, known);
     }
     return known == null ? Held.OF_EVERYBODY : known;
