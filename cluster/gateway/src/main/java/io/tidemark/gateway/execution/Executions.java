@@ -1,7 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
@@ -9,16 +7,13 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
-import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.planning.PreparedQuery;
-import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
-import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +105,6 @@ public final class Executions {
         && !(plan.statement() instanceof Statement.Subscribe)
         && !plan.onlyCommands();
   }
-
-  
 
   /** Starts a short query that has been checked, as a transaction of its own. */
   public static Execution startShortQuery(

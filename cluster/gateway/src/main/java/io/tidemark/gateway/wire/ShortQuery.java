@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.admission.Habit;
-import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Restriction;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.QueryBatcher;

@@ -1,6 +1,5 @@
 package io.tidemark.plan.access;
 
-import java.util.Set;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
@@ -12,6 +11,7 @@ import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Roles;
 import io.tidemark.plan.rights.Schema;
 import io.tidemark.plan.rights.User;
+import java.util.Set;
 
 /** What one role holds in one catalog, by itself, through its groups and through PUBLIC. */
 public record Rights(Permissions in, String role, boolean isAdministrator, Roles.Held held) {
@@ -82,7 +82,8 @@ public record Rights(Permissions in, String role, boolean isAdministrator, Roles
         return true;
       }
     }
-    return relation.id().value() < Catalog.FIRST_USER_ID && CatalogSchema.find(relation.id()).isPresent();
+    return relation.id().value() < Catalog.FIRST_USER_ID
+        && CatalogSchema.find(relation.id()).isPresent();
   }
 
   /** Returns false if there is no such schema. */

@@ -103,7 +103,10 @@ class SessionsTest extends SmallClusterTest {
               small.cluster.jdbcUrl(0).replace("user=tidemark", "user=reader"))) {
         assertFails(reader, "SELECT query FROM pg_stat_activity", "42501", "only administrators");
         assertFails(
-            reader, "SELECT pg_terminate_backend(%s)".formatted(pid), "42501", "only administrators may");
+            reader,
+            "SELECT pg_terminate_backend(%s)".formatted(pid),
+            "42501",
+            "only administrators may");
       }
     }
   }
