@@ -350,8 +350,14 @@ class LoggedWindowsTest {
                     FROM a WINDOW w AS (ORDER BY ts RANGE '1 minute' PRECEDING)
                     """)
             .insert("a", "1,2030-01-01 10:00Z,0,,0,0,,0", "2,infinity,0,,0,0,,0");
-    assertThat(engine.catchUp().read("v"))
-        .containsExactly("1,2030-01-01 09:00:00+00,2030-01-01 09:59:00+00", "1,infinity,infinity");
+    engine.insert("a", "3,-infinity,0,,0,0,,0").catchUp().shard(0).moveTo(new Budget(ROOMY));
+    assertThat(engine.insert("a", "4,infinity,0,,0,0,,0", "5,-infinity,0,,0,0,,0").catchUp().read("v"))
+        .containsExactly(
+            "1,2030-01-01 09:00:00+00,2030-01-01 09:59:00+00",
+            "2,-infinity,-infinity",
+            "2,-infinity,-infinity",
+            "2,infinity,infinity",
+            "2,infinity,infinity");
   }
 
   @Test

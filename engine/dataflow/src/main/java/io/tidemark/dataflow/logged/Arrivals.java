@@ -64,7 +64,7 @@ final class Arrivals {
     boolean fit = true;
     for (int row = 0; row < count; row++) {
       int at = rows.starts[row] + keyLengths[row];
-      boolean isNull = data[at] == 0 || data[at] == -1;
+      boolean isNull = isNullAt(data, at);
       fit &= !isNull && keyLengths[row] <= RowList.MAX_KEY_BYTES;
       hashes[row] = (int) Hashing.hash(data, rows.starts[row], keyLengths[row]);
       times[row] = isNull ? Long.MAX_VALUE : Varints.read(data, at);
@@ -79,17 +79,19 @@ final class Arrivals {
     return fit;
   }
 
-  /** Returns those of some rows whose time is at least one. They last as the others do. */
-  BytesVector from(BytesVector given, long micros) {
-    var _ = read(given);
-    int count = 0;
-    for (int row = 0; row < given.size; row++) {
-      spare[count] = row;
-      count += times[row] >= micros ? 1 : 0;
+  /** Adds a row to those of a chunk with this latest time. */
+  void pack(int row, long latest, StringList into) {
+    int timeAt = rows.starts[row] + keyLengths[row];
+    if (isNullAt(rows.data, timeAt)) {
+      into.addPacked(rows, row, keyLengths[row], PackedRows.NULL_TIME, timeAt);
+    } else {
+      long code = PackedRows.codeOf(times[row], latest);
+      into.addPacked(rows, row, keyLengths[row], code, restStarts[row]);
     }
-    BytesVector chosen = new BytesVector();
-    chosen.select(given, spare, count);
-    return chosen;
+  }
+
+  private static boolean isNullAt(byte[] data, int at) {
+    return data[at] == 0 || data[at] == -1;
   }
 
   /**

@@ -154,9 +154,10 @@ final class ChunkLog {
   }
 
   /** Takes note of strings that are new to the log. */
-  void count(StringList strings) {
+  void count(StringList strings, Label label) {
     token =
         0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29)
+            + label.latestMicros()
             + Hashing.hash(strings.data, 0, strings.used);
     rowsSinceRound += strings.count;
   }

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.logged;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -9,6 +10,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,11 @@ final class Chunks {
     static final int BYTES = 2 * Long.BYTES + 1;
     static final Label PLAIN = new Label(0, 0, false);
     static final Label CARRIES = new Label(0, 0, true);
+
+    /** Returns that of a base's rows, which all lie before a horizon. */
+    static Label before(long horizon) {
+      return new Label(horizon, horizon, false);
+    }
 
     static Label read(ByteBuffer in) {
       return new Label(in.getLong(), in.getLong(), in.get() != 0);
@@ -113,6 +120,7 @@ final class Chunks {
   static final class Page {
     private final BytesVector chunks = new BytesVector();
     final BytesVector strings = new BytesVector();
+    private long[] latest = {};
 
     void clear() {
       chunks.clear();
@@ -127,7 +135,16 @@ final class Chunks {
     void accept() {
       int start = chunks.starts[chunks.size - 1];
       int end = start + chunks.lengths[chunks.size - 1];
+      int first = strings.size;
       StringList.split(chunks.data, start + Label.BYTES, end, strings);
+      latest = Scratch.atLeast(latest, strings.size);
+      Label label = Label.read(ByteBuffer.wrap(chunks.data, start, Label.BYTES));
+      Arrays.fill(latest, first, strings.size, label.latestMicros);
+    }
+
+    /** Returns the rows from a time on, if the strings are {@link PackedRows}. */
+    BytesVector rows(Shape shape, long fromMicros) {
+      return PackedRows.unpack(shape.partition, strings, row -> latest[row], fromMicros);
     }
   }
 

@@ -2,13 +2,12 @@ package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.storage.memory.LeaderMemory;
-import io.tidemark.types.BytesVector;
 
 /**
  * Gives a log its index. If their tokens differ, epochs were lost and are undone, or else a new
  * index is built from the chunks. It belongs to one lane.
  */
-record IndexKeeper(Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer, Carries carries) {
+record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) {
   private static final int STEP_BYTES = 4 * Chunks.CHUNK_BYTES;
 
   /** Returns an index that goes with the log, but may not be complete. */
@@ -29,10 +28,7 @@ record IndexKeeper(Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer
     index.isChanging = true;
     boolean isSound = index.canGoBackTo(log.token);
     while (isSound && index.token != log.token) {
-      byte[] lost = index.takeLastStep();
-      BytesVector rows = new BytesVector();
-      StringList.split(lost, 0, lost.length, rows);
-      isSound = indexer.remove(index, rows);
+      isSound = indexer.remove(index, index.takeLastStep(shape));
     }
     return isSound;
   }
@@ -61,13 +57,13 @@ record IndexKeeper(Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer
       page.accept();
       return hasCarries
           ? carries.restore(index, page.strings)
-          : indexer.restore(index, page.strings);
+          : indexer.restore(index, page.rows(shape, Long.MIN_VALUE));
     }
     while (!index.isComplete() && page.bytes() < STEP_BYTES) {
       if (log.recent.read(index.nextRecent++, page).latestMicros() >= log.horizon) {
         page.accept();
       }
     }
-    return indexer.restore(index, arrivals.from(page.strings, log.horizon));
+    return indexer.restore(index, page.rows(shape, log.horizon));
   }
 }

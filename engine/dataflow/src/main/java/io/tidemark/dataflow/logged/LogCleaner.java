@@ -11,7 +11,7 @@ import io.tidemark.types.Timestamps;
  *
  * <p>A <i>round</i> goes through the partitions in the order of their hashes, trims their lists,
  * and writes what they still have from before a new horizon. That becomes the base, and the recent
- * chunks before the horizon go unread. A round begins once about twice its cost has come in new
+ * chunks before the horizon go unread. A round begins once two or three times its cost has come in new
  * rows. Where rows matter only for a time there is no base, and the horizon waits for no round.
  */
 final class LogCleaner {
@@ -89,7 +89,7 @@ final class LogCleaner {
       return log.rowsSinceRound + STEP_CELLS >= log.baseRows;
     }
     // A little chance keeps the shards from having their rounds together.
-    long quarters = shape.reach.keepsRowsByTime() ? 4 : 6 + log.baseRows % 5;
+    long quarters = shape.reach.keepsRowsByTime() ? 4 : 8 + log.baseRows % 5;
     return log.rowsSinceRound >= quarters * Math.max(log.baseRows, index.cells.size()) / 4;
   }
 
@@ -114,7 +114,7 @@ final class LogCleaner {
         keepEarlyRows(log, index);
       }
     }
-    log.spare.add(kept, Label.PLAIN);
+    log.spare.add(kept, Label.before(log.roundHorizon));
     log.spare.add(carries.take(), Label.CARRIES);
     if (log.roundHash == Cells.HASHES) {
       log.endRound();
@@ -128,9 +128,10 @@ final class LogCleaner {
     for (int each = list.head; each < end; each++) {
       row.clear();
       list.appendTo(row, list.time(each), list.place(each));
-      kept.add(row, 0);
+      long code = PackedRows.codeOf(list.time(each), log.roundHorizon);
+      kept.addPacked(row, 0, list.keyLength, code, row.used - RowList.lengthAt(list.place(each)));
       if (kept.used >= Chunks.CHUNK_BYTES) {
-        log.spare.add(kept, Label.PLAIN);
+        log.spare.add(kept, Label.before(log.roundHorizon));
         kept.clear();
       }
     }
@@ -162,10 +163,11 @@ final class LogCleaner {
     page.clear();
     log.recent.read(log.recent.first, page);
     page.accept();
-    BytesVector rows = arrivals.from(page.strings, log.horizon);
+    BytesVector rows = page.rows(shape, log.horizon);
+    var _ = arrivals.read(rows);
     kept.clear();
     for (int each = 0; each < rows.size; each++) {
-      kept.add(rows, each);
+      arrivals.pack(each, log.firstLabel.latestMicros(), kept);
     }
     long usual = Math.max(index.watermark, log.horizon);
     log.addRecent(kept, labelOf(log.firstLabel.latestMicros(), usual));

@@ -92,7 +92,7 @@ public final class LoggedWindow {
     indexer = new Indexer(shape, arrivals, results);
     carries = new Carries(shape, arrivals);
     cleaner = new LogCleaner(shape, arrivals, indexer, carries);
-    keeper = new IndexKeeper(shape, log, arrivals, indexer, carries);
+    keeper = new IndexKeeper(shape, log, indexer, carries);
     budget = new TurnBudget(scheduler, view);
     building = new TurnBudget(scheduler, view, Priority.PACED);
     cleaning = new TurnBudget(scheduler, view, Priority.PACED_LAST);
@@ -252,14 +252,17 @@ public final class LoggedWindow {
     long earliest = turn.timeMicros;
     added.clear();
     for (int i = 0; i < count; i++) {
-      added.add(step.keys, arrivals.order[i]);
       latest = Math.max(latest, arrivals.times[arrivals.order[i]]);
       earliest = Math.min(earliest, arrivals.times[arrivals.order[i]]);
     }
     if (count > 0) {
-      log.count(added);
-      log.addRecent(added, LogCleaner.labelOf(latest, Math.max(earliest, index.watermark)));
-      index.remember(added, log.token);
+      for (int i = 0; i < count; i++) {
+        arrivals.pack(arrivals.order[i], latest, added);
+      }
+      Chunks.Label label = LogCleaner.labelOf(latest, Math.max(earliest, index.watermark));
+      log.count(added, label);
+      log.addRecent(added, label);
+      index.remember(added, latest, log.token);
     }
     if (count < step.size()) {
       step.values.clear();

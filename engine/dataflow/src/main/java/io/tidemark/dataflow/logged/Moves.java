@@ -12,6 +12,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -107,16 +108,16 @@ record Moves(
       log.recent.read(log.recent.first, page);
       page.accept();
       log.recent.dropFirst();
-      addSilently(arrivals.from(page.strings, log.horizon), turn);
+      addSilently(page.rows(shape, log.horizon), turn);
     } else {
       if (!log.base.read(log.base.first, page).hasCarries()) {
         page.accept();
       }
       log.base.dropFirst();
       if (shape.isRunning) {
-        trees.contents().addFinal(page.strings, turn.state());
+        trees.contents().addFinal(page.rows(shape, Long.MIN_VALUE), turn.state());
       } else {
-        addSilently(page.strings, turn);
+        addSilently(page.rows(shape, Long.MIN_VALUE), turn);
       }
     }
   }
@@ -143,14 +144,15 @@ record Moves(
     StringList early = new StringList();
     StringList recent = new StringList();
     var _ = arrivals.read(rows);
-    long latest = Long.MIN_VALUE;
+    long latest = Arrays.stream(arrivals.times, 0, rows.size).max().orElse(0);
     for (int row = 0; row < rows.size; row++) {
-      (arrivals.times[row] < log.horizon ? early : recent).add(rows, row);
-      latest = Math.max(latest, arrivals.times[row]);
+      boolean isEarly = arrivals.times[row] < log.horizon;
+      arrivals.pack(row, isEarly ? log.horizon : latest, isEarly ? early : recent);
     }
-    addToBase(early, Label.PLAIN);
-    log.count(recent);
-    log.addRecent(recent, LogCleaner.labelOf(latest, turn.watermark()));
+    addToBase(early, Label.before(log.horizon));
+    Label label = LogCleaner.labelOf(latest, turn.watermark());
+    log.count(recent, label);
+    log.addRecent(recent, label);
     budget.pay(TurnBudget.ROW_OVERHEAD_BYTES + TurnBudget.bytesOf(rows));
     log.cursor = cursor == null ? new byte[0] : cursor;
     if (cursor == null) {
@@ -160,7 +162,7 @@ record Moves(
   }
 
   private void addToBase(StringList strings, Label label) {
-    log.count(strings);
+    log.count(strings, label);
     log.base.add(strings, label);
     log.baseRows += strings.count;
   }

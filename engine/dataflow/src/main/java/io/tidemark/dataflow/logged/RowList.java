@@ -47,7 +47,7 @@ final class RowList {
 
   private long slots;
   private int low;
-  private int keyLength;
+  int keyLength;
 
   RowList(int measureBytes) {
     stride = MEASURES + measureBytes;

@@ -25,6 +25,19 @@ final class StringList {
     count++;
   }
 
+  /** Adds a row in its {@linkplain PackedRows packed form}, given the code of its time. */
+  void addPacked(BytesVector rows, int row, int keyLength, long code, int restAt) {
+    int restLength = rows.starts[row] + rows.lengths[row] - restAt;
+    data = Scratch.atLeast(data, used + 2 * Varint.MAX_BYTES + rows.lengths[row] + Words.SLACK);
+    int codeLength = Varint.write(data, used, code) - used;
+    used = Varint.write(data, used, keyLength + codeLength + restLength);
+    Words.copy(rows.data, rows.starts[row], data, used, keyLength);
+    used = Varint.write(data, used + keyLength, code);
+    Words.copy(rows.data, restAt, data, used, restLength);
+    used += restLength;
+    count++;
+  }
+
   /** Returns where the string that starts at a position ends. */
   int skip(int at) {
     int headBytes = Varint.length(data, at);

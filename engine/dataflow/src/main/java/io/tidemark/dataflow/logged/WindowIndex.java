@@ -3,6 +3,7 @@ package io.tidemark.dataflow.logged;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.BytesVector;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -16,7 +17,7 @@ final class WindowIndex {
   private static final int UNDONE_EPOCHS = 6;
 
   /** The rows of one step, as a {@link StringList} wrote them, and the token before it. */
-  private record Step(long turn, long tokenBefore, long address, int bytes) {}
+  private record Step(long turn, long tokenBefore, long latest, long address, int bytes) {}
 
   /** Which chunks a log has. */
   record Origin(int base, long baseFirst, long baseEnd, long first, long end, long horizon) {
@@ -101,10 +102,10 @@ final class WindowIndex {
   }
 
   /** Notes that some rows have been added, which has given the log another token. */
-  void remember(StringList rows, long newToken) {
+  void remember(StringList rows, long latest, long newToken) {
     long address = memory.allocate(NativeWords.padded(rows.used));
     NativeWords.store(rows.data, 0, rows.used, address);
-    steps.add(new Step(turns, token, address, rows.used));
+    steps.add(new Step(turns, token, latest, address, rows.used));
     token = newToken;
   }
 
@@ -113,13 +114,15 @@ final class WindowIndex {
   }
 
   /** Goes back to the token before the last step, and returns the rows that must be removed. */
-  byte[] takeLastStep() {
+  BytesVector takeLastStep(Shape shape) {
     Step step = steps.removeLast();
     byte[] rows = new byte[step.bytes];
     Native.load(step.address, rows, 0, step.bytes);
     memory.free(step.address);
     token = step.tokenBefore;
-    return rows;
+    BytesVector packed = new BytesVector();
+    StringList.split(rows, 0, rows.length, packed);
+    return PackedRows.unpack(shape.partition, packed, _ -> step.latest, Long.MIN_VALUE);
   }
 
   /** Gives back memory if little of it is in use. */
