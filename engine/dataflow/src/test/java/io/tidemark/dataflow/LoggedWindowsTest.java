@@ -117,7 +117,7 @@ class LoggedWindowsTest {
       List<List<Event>> epochs = new ArrayList<>();
       for (int epoch = 0; epoch < 5; epoch++) {
         List<Event> a =
-            new ArrayList<>(events(random.nextBoolean() ? 5 : 700, now + 20 * epoch, 9));
+            new ArrayList<>(events(random.nextBoolean() ? 5 : 700, now + 20L * epoch, 9));
         a.addAll(epoch == 0 ? lost : List.of());
         epochs.add(a);
         // The last three epochs may be lost, so no watermark passes them.
@@ -351,7 +351,8 @@ class LoggedWindowsTest {
                     """)
             .insert("a", "1,2030-01-01 10:00Z,0,,0,0,,0", "2,infinity,0,,0,0,,0");
     engine.insert("a", "3,-infinity,0,,0,0,,0").catchUp().shard(0).moveTo(new Budget(ROOMY));
-    assertThat(engine.insert("a", "4,infinity,0,,0,0,,0", "5,-infinity,0,,0,0,,0").catchUp().read("v"))
+    assertThat(
+            engine.insert("a", "4,infinity,0,,0,0,,0", "5,-infinity,0,,0,0,,0").catchUp().read("v"))
         .containsExactly(
             "1,2030-01-01 09:00:00+00,2030-01-01 09:59:00+00",
             "2,-infinity,-infinity",

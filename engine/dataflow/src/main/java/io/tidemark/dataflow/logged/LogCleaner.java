@@ -11,8 +11,8 @@ import io.tidemark.types.Timestamps;
  *
  * <p>A <i>round</i> goes through the partitions in the order of their hashes, trims their lists,
  * and writes what they still have from before a new horizon. That becomes the base, and the recent
- * chunks before the horizon go unread. A round begins once two or three times its cost has come in new
- * rows. Where rows matter only for a time there is no base, and the horizon waits for no round.
+ * chunks before the horizon go unread. A round begins once two or three times its cost has come in
+ * new rows. Where rows matter only for a time there is no base, and the horizon waits for no round.
  */
 final class LogCleaner {
   /** A chunk holds up those behind it, so it waits for no row further ahead of the others. */
