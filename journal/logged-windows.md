@@ -44,6 +44,11 @@ The machine had a load of about 50 on 32 CPUs, and equal runs differed by up to 
 About 400 of the count's gain in the last column belong to plain maxima above it, which landed in between. Leaving the frame's limit out of its rows took its delta from 27 to 19 bytes, and the
 rounds to 16. The rounds took cleaning from 16% to 10% of `lag`'s time. Noise hid the other changes' own gains.
 
+At full size, that build took **760 to 840, 1,200 to 1,550 and 810 to 1,030**, while the machine's load rose to 105. Its indexes took 2.3, 1.9 and 0.7 GB.
+
+Storing each time as its distance from its chunk's latest, with rounds a quarter more seldom, then took the deltas to 10, 26 and 26 bytes, and a replica to 62, 102 and 29 MB.
+The guess was a tenth less CPU time for `lag`. No gain could be told from noise, and it stayed for its bytes.
+
 Five rules that nothing was tuned to ran in turn with their trees, from the 36th second, beside two other such runs. Their views had equal checksums.
 
 | Rule | Trees | Log |
@@ -54,7 +59,7 @@ Five rules that nothing was tuned to ran in turn with their trees, from the 36th
 | As-of join of orders with orders, by buyer | 3,500 to 3,850 | 1,370 to 1,970 |
 | Running sum of each buyer | 3,740 to 4,200 | 1,390 to 2,100 |
 
-**The goal of 1 µs is met only by the count and the join here, and the limit is 11 to 25 times away.** The profile is flat. Of `lag`'s time, shipping takes 12%, finding the lists 12%, merging and computing 21%,
+**The goal of 1 µs is met only by the count and, barely, the join, and the limit is 9 to 25 times away.** The profile is flat. Of `lag`'s time, shipping takes 12%, finding the lists 12%, merging and computing 21%,
 decoding the output and the view's own filter 12%, and rounds 10%. The rest is the store's.
 
 ## What it costs
@@ -66,6 +71,7 @@ decoding the output and the view's own filter 12%, and rounds 10%. The rest is t
 
 ## What is left
 
-- Times in a chunk could be differences, which saves about 5 of 22 bytes. The output could skip the columns that nothing reads. Rows could travel in blocks of columns, at half the cost.
+- No cluster has run the full load with this yet.
+- The output could skip the columns that nothing reads. Rows could travel in blocks of columns, at half the cost.
 - Running extremes, `rank`, `EXCLUDE`, sums of floats and extremes of text still use trees, and one such call takes its whole window there.
 - A sum over a `NUMERIC` whose scale varies from row to row moves its shard to the trees.
