@@ -138,7 +138,7 @@ final class Nemesis {
           GrayFault fault =
               random.nextInt(3) == 0
                   ? GrayFault.FALSE_ALARM
-                  : GrayFault.values()[random.nextInt(GrayFault.values().length)];
+                  : List.of(GrayFault.values()).get(random.nextInt(GrayFault.values().length));
           Duration length = Duration.ofMillis(random.nextInt(1000, 6000));
           history.add("%s: %s of %s for %s".formatted(simulation.now(), fault, machine, length));
           fault.strike(
