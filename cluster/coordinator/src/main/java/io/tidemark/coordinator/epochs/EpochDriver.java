@@ -438,7 +438,7 @@ public final class EpochDriver {
   }
 
   private Timings timings() {
-    return assignment.grid().timings();
+    return assignment.grid().timings().among(assignment.members().size());
   }
 
   private boolean tryCommit(UncommittedEpoch epoch) {
