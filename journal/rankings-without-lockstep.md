@@ -16,7 +16,7 @@ The round through all shards is now a **review**, which only some epochs hold.
 
 Right answers do not rest on the leader's timing. An epoch without a review commits only if the operator has counted enough rows in that very epoch. No graph and no stored byte changed, so a view of an earlier release goes on with its threshold in force. Every size of cluster works alike.
 
-The price is one rollback if a ranking loses over half of its spare rows and more within about two epochs, which can happen three or four times in a view's life.
+The price is one rollback if a ranking falls from half of its spare rows to under its limit before a review can come, which takes about two epochs. That can happen three or four times in a view's life.
 
 | Option | Why not |
 | --- | --- |
@@ -32,9 +32,13 @@ None of these was built. Their costs are those of [the earlier measurements](top
 Its other shards seal at once, but it begins the next epoch only when its last shard has sealed. Letting it go on would take two epochs under one budget, and lanes that leave a stage for an earlier epoch's. A model of 64 workers in a backlog says what that would gain.
 Each takes a random, log-normal time for stage 1, and none may be over two epochs ahead. The figures are the share of the time that they work.
 
-MODEL
+| Spread of the logarithm | All wait | **One waits** | None waits |
+| --- | --- | --- | --- |
+| 0.15 | 71% | **96%** | 97% |
+| 0.3 | 51% | **87%** | 89% |
+| 0.6 | 28% | **60%** | 62% |
 
-It was not built. The trace of 64 machines will show whether it matters: that worker would be the last at `exchange`.
+So it was not built. The trace of 64 machines will show whether it matters: that worker would be the last at `exchange`.
 
 ## Checks
 

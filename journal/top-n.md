@@ -80,6 +80,8 @@ off while a view loads, since a shard that read its input again would then see r
 It does nothing for `ORDER BY updated_at DESC`, whose new rows pass any threshold. There it first cost a sort and 256 messages in every
 epoch, so it is now tried only in the 1st, 2nd, 4th and so on of the crowded epochs in a row. Clusters of over 512 shards still use the second filter instead.
 
+Only some epochs now hold those two stages: see [rankings without lockstep](rankings-without-lockstep.md).
+
 ## Input that never retracts
 
 A partitioned top-N over a stream needs only its leaders, since a row that has lost its place cannot

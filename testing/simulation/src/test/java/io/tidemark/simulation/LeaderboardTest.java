@@ -156,7 +156,7 @@ class LeaderboardTest {
 
   private List<Long> leaders(int count) {
     return totals.keySet().stream()
-        .sorted(Comparator.comparing((Long payer) -> -totals.get(payer)).thenComparing(id -> id))
+        .sorted(Comparator.<Long>comparingLong(payer -> -totals.get(payer)).thenComparingLong(id -> id))
         .limit(count)
         .toList();
   }

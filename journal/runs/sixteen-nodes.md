@@ -1,0 +1,40 @@
+# Sixteen nodes of one core
+
+The goal is the full main job with at most 1.5 times the CPU time of three nodes, fresh within 10 s, with a freshness p99 within 500 ms and a query p99 within 10 ms. **It is not met.**
+
+    bin/tidemark bench marrowgate --rate 2500000 --connections 8000 --warmup 40 --seconds 20 --samples 0 \
+      --kafka-dir /dev/shm --nodes 16 --engine-cores 16
+
+These are single runs on a virtual machine with 32 AMD EPYC CPUs. Every answer was right, and every shard had three copies. "Reviews" is the build with [rankings without lockstep](../rankings-without-lockstep.md), before the [shorter routes and longer epochs](../shorter-routes.md).
+
+| | 3 nodes on 8 cores, reviews | 16, before | 16 and a serving node on 4 more cores, reviews |
+| --- | --- | --- | --- |
+| Cores | 5.7 | 14.9 | 12.3 |
+| Fresh after, s | 10 | 49 | 23 |
+| Freshness p50 and p99, ms | 136, 290 | 428, 5,263 | 178, 1,378 |
+| Queries' p50 and p99, ms | 2.7, 6.4 | 6.4, 58 | 17, 2,003 |
+| The machine waited for its host, s | 4 | 8 | **92** |
+| Cores for lanes, and the serving node's applying | 2.60 | 4.05 | 4.27 |
+| … for gateways and remote reads | 1.58 | 5.23 | 1.92 |
+| … for workers' control loops, rows and deltas | 0.31 | 1.10 | 1.85 |
+| … for the log and checkpoints | 0.41 | 1.12 | 1.31 |
+| … for compilers | 0.18 | 1.64 | 0.85 |
+| … for fetching | 0.22 | 0.63 | 0.63 |
+
+The second run was still catching up, at 3.7 million events a second, and the third was disturbed by its host. Three nodes stayed within their range of 2.15 to 2.40 CPU seconds per million events, with 2.28.
+
+**The lockstep was not what costs the CPU time.** Of nine more cores, remote reads take 3.6, and sixteen compilers 1.5 for the same code. About three go to what each worker does in each epoch.
+
+With reviews, the last of sixteen workers ended stage 1 after 37 ms and sealed after 44, while the median one sealed after 23. The commit came after 64. On three nodes it came after 54.
+
+## Questions for many machines
+
+[The benchmarks' page](../../benchmarks/README.md#many-machines) has the commands. Read `benchmarks/scale/steps.sql` during each run.
+
+| Question | The smallest cluster | What to look for |
+| --- | --- | --- |
+| Do 64 workers give 70% of the rate for each core of four? | 64 machines of 2 cores, and 4 of the same | If one worker is always last at `exchange`, let the ranking's worker go on to the next epoch. If the last at `first stage` varies, the machines do. |
+| Do 1,000 workers stay within 2 s, with 50,000 queries a second? | 100 machines with 10 workers each, 1,024 shards, 3 coordinators, 2 or 3 serving nodes of 8 cores and 2 senders | From `first stage` to the last `seal` is the funnel, which took 61 ms in an empty epoch. From `sync` to `propose` are the relays. |
+| Is 200 ms the right epoch from 20 to 95 workers, and 96 the right number for groups? | The same 64, with `--grouped-from 20` and without | Cores at a fixed rate |
+| What does a missed review's rollback cost 1,000 workers? | The same 100 | The time without a commit |
+| Does ten times the load fit 128 cores? | 80 cores of workers, two serving nodes of 24, and senders | The serving nodes' lag |
