@@ -156,7 +156,8 @@ class LeaderboardTest {
 
   private List<Long> leaders(int count) {
     return totals.keySet().stream()
-        .sorted(Comparator.<Long>comparingLong(payer -> -totals.get(payer)).thenComparingLong(id -> id))
+        .sorted(
+            Comparator.<Long>comparingLong(payer -> -totals.get(payer)).thenComparingLong(id -> id))
         .limit(count)
         .toList();
   }
