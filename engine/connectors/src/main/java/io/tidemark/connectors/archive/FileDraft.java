@@ -77,17 +77,16 @@ final class FileDraft {
     headerLevel = 0;
     // Brokers refuse damaged headers.
     var _ = record.forEachHeader(headerVisitor);
-    endRow(record.offset, false);
+    endRow(record.offset);
   }
 
   /** Adds a record that every source rejects, and that no node has the memory for. */
   void addTooLarge(long offset) {
     beginRow(offset, 0);
-    for (int column : new int[] {RecordTable.TIMESTAMP, RecordTable.KEY, RecordTable.VALUE}) {
-      columns[column].addNull(0, 0);
-    }
-    headerLevel = 0;
-    endRow(offset, true);
+    columns[RecordTable.TIMESTAMP].addNull(0, 0);
+    columns[RecordTable.TOO_LARGE].padTo(rows);
+    columns[RecordTable.TOO_LARGE].add(0, 1);
+    endRow(offset);
   }
 
   boolean isFull(int mostBytes) {
@@ -120,15 +119,15 @@ final class FileDraft {
   }
 
   private void write(int column, byte[] bytes, int start, int length) {
-    if (length < 0) {
-      columns[column].addNull(0, 0);
-    } else {
+    if (length >= 0) { columns[column].padTo(rows);
       columns[column].add(0, bytes, start, length);
       recordBytes += length;
     }
   }
 
   private void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
+    columns[RecordTable.HEADER_KEY].padTo(rows);
+    columns[RecordTable.HEADER_VALUE].padTo(rows);
     columns[RecordTable.HEADER_KEY].add(
         headerLevel, name.array(), name.arrayOffset() + name.position(), name.remaining());
     if (value == null) {
@@ -152,18 +151,11 @@ final class FileDraft {
     }
   }
 
-  private void endRow(long offset, boolean isTooLarge) {
-    if (headerLevel == 0) {
-      columns[RecordTable.HEADER_KEY].addNull(0, 0);
-      columns[RecordTable.HEADER_VALUE].addNull(0, 0);
-    }
+  private void endRow(long offset) {
+    
     columns[RecordTable.PARTITION].add(0, partition);
     columns[RecordTable.OFFSET].add(0, offset);
-    if (isTooLarge) {
-      columns[RecordTable.TOO_LARGE].add(0, 1);
-    } else {
-      columns[RecordTable.TOO_LARGE].addNull(0, 0);
-    }
+    
 
     nextOffset = offset + 1;
     rows++;

@@ -35,6 +35,7 @@ public final class ColumnFiller {
   private byte[] repetitions = new byte[FIRST_CAPACITY];
   private byte[] definitions = new byte[FIRST_CAPACITY];
   private int entries;
+private int groupRows;
 
   /** The values, or the strings' lengths. */
   private long[] numbers = new long[FIRST_CAPACITY];
@@ -51,6 +52,18 @@ public final class ColumnFiller {
 
   public void addNull(int repetition, int definition) {
     addLevels(repetition, definition);
+  }
+
+  /** Adds rows in which nothing is defined, until the group has so many. */
+  public void padTo(int rows) {
+    int count = rows - groupRows;
+    if (count > 0) {
+      makeRoom(count);
+      Arrays.fill(repetitions, entries, entries + count, (byte) 0);
+      Arrays.fill(definitions, entries, entries + count, (byte) 0);
+      entries += count;
+      groupRows = rows;
+    }
   }
 
   /** Adds a number, or 1 for true. */
@@ -72,18 +85,24 @@ public final class ColumnFiller {
     if (size >= PAGE_BYTES && repetition == 0) {
       writePage();
     }
-    if (entries == definitions.length) {
-      repetitions = Arrays.copyOf(repetitions, 2 * entries);
-      definitions = Arrays.copyOf(definitions, 2 * entries);
-      numbers = Arrays.copyOf(numbers, 2 * entries);
-    }
+    makeRoom(1);
+    groupRows += repetition == 0 ? 1 : 0;
     repetitions[entries] = (byte) repetition;
     definitions[entries++] = (byte) definition;
   }
 
-  /** Has further pages go elsewhere. */
+  private void makeRoom(int more) {
+    if (entries + more > definitions.length) {
+      repetitions = Arrays.copyOf(repetitions, 2 * (entries + more));
+      definitions = Arrays.copyOf(definitions, repetitions.length);
+      numbers = Arrays.copyOf(numbers, repetitions.length);
+    }
+  }
+
+  /** Begins another group. */
   void goOnIn(PageWriter next) {
     pages = next;
+groupRows = 0;
   }
 
   /** Ends the page, which must have an entry. */

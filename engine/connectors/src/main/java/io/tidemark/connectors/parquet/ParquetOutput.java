@@ -64,9 +64,9 @@ public final class ParquetOutput {
     return columns.clone();
   }
 
-  /** Ends a group, in which each column has got so many rows, and at least one. */
+  /** Ends a group of at least one row. Columns that have got fewer end with nulls. */
   public void endGroup(int rows) {
-    Stream.of(columns).forEach(ColumnFiller::writePage);
+    for (ColumnFiller column : columns) { column.padTo(rows); column.writePage(); }
     try {
       file.startBlock(rows);
       pages.flushToFileWriter(file);

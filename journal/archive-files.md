@@ -1,0 +1,56 @@
+# The archive's files
+
+## The problem
+
+The archive had three targets: a quarter more CPU time for the main job at most, no more bytes than Kafka, and a backfill as fast as Kafka's. The files had to open in DuckDB, and no damage could be allowed to change an answer.
+
+All figures are from four cores of a machine with a load of 50, so only those of one row compare. They come from `bin/tidemark bench archive --events 50000000 --nodes 1`, which backfills 15 million orders from an LZ4 topic and from a folder in turns. The first row had 9 million.
+
+## The library
+
+Apache's `parquet-hadoop` writes the footer, the page headers and the indexes, and encodes the numbers. Its constructors of seven arguments do not compile without Hadoop, since one overload names a class of it. That of eight does. Hardwood was not tried: it has no writer, so the archive would have had two libraries.
+
+## Reading
+
+| Step | CPU ns an event: archive, Kafka | Seconds: archive, Kafka |
+| --- | --- | --- |
+| The library's reader of single values, and whole groups repacked as batches ahead of the lanes (761c93816) | 864, 420 | 3.0, 1.9 |
+| Columns in arrays (da4f46017) | 703, 449 | 4.0, 2.7 |
+| Groups unpacked by the lanes as they read (868daaec8) | 501 to 573, 365 to 401 | 2.8 to 3.3, 2.5 |
+| LZ4 for an LZ4 topic (46ad0619f) | 475 to 521, 408 to 443 | 2.9 to 3.2, 2.5 to 2.8 |
+
+The first guess was that repacking off the lanes would be free while cores were spare. It wrote 137 bytes an event to fresh memory and read them back cold, and the buffers held a sixth as many events. Now a batch is only a header, with a stream that turns columns into Kafka's records straight in the lane's window.
+
+**The target is missed by 4 to 28%.** What is left is that turning, about 55 ns an event, which Kafka's batches do not need. Decoders could take a page's values as they lie, but that would be a second path through the code that judges events. Kafka's figure leaves out the broker's own CPU time.
+
+## The codec
+
+One thread, on the main job's 137 bytes of JSON an event, in pages of 256 KiB:
+
+| Codec | Bytes | ns to compress | ns to decompress |
+| --- | --- | --- | --- |
+| zstd 1 | 21.3 | 288 | 84 |
+| zstd -1 | 32.2 | 282 | 86 |
+| zstd -4 | 41.1 | 201 | 69 |
+| LZ4 | 37.9 | 166 | 31 |
+
+The negative levels of zstd, which were the first idea, lose the bytes and gain little. Pages of 1 MiB were no smaller. A whole order takes 26.2 bytes with zstd, 45.0 with LZ4, and 54.8 in Kafka with LZ4.
+
+No one codec suits all topics: LZ4 would be larger than a zstd topic, and zstd reads slower than an LZ4 topic. So a file follows its first record's batch. Storage for a year may matter more than a backfill's speed, so `archive_compression` overrides that.
+
+## Writing
+
+The main job ran on one node at 400,000 events a second with `--archive folder`, and the threads' CPU time was read over 60 s.
+
+| Step | The archive's threads | Fetching, of which about half is the archive's | The whole node |
+| --- | --- | --- | --- |
+| Columns in arrays, LZ4 | 14.5 s | 6.3 s | 62.7 s |
+| Keys, headers and `too_large` padded with nulls in bulk | 14.1 s | 6.5 s | 64.3 s |
+
+The second step's gain is within the noise of one run each. An event took 37.3 bytes, against 51.4 in Kafka.
+
+That is about 0.72 µs an event, or 37% on top of that node, which had no replicas to feed. **So the quarter is probably missed,** though three nodes at the full load are yet to be measured. The floor is LZ4's 200 ns to unpack and pack again. The second fetch costs about 130 ns. The rest is walking the records twice, four copies of each byte, and the file system. Taking a slice's values as one run, as the JSON decoder does, is the next step.
+
+## Damage
+
+Parquet's own checksums cover pages, but neither their headers nor the footer, which says where the chain goes on. So the footer has a CRC-32C of each group's whole range, and a seal over itself and the indexes, which is patched in last. It also has the file's own name, so a file from another place is refused. `ArchiveFileTest` flips a bit in every byte of a file, and cuts it at every length.
