@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import io.tidemark.fakes.WholeObjects;
+
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.Arrays;
@@ -9,7 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** An object store in memory, for real threads. */
-public final class MemoryStore implements ObjectStore {
+public final class MemoryStore implements WholeObjects {
   public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   public final AtomicInteger calls = new AtomicInteger();
   public volatile boolean isAway;
@@ -28,19 +30,6 @@ public final class MemoryStore implements ObjectStore {
       throw ObjectStoreFailure.loss(name + " is missing");
     }
     return contents.clone();
-  }
-
-  @Override
-  public byte[] read(String name, int offset, int length) {
-    byte[] all = read(name);
-    return Arrays.copyOfRange(
-        all, Math.min(offset, all.length), Math.min(offset + length, all.length));
-  }
-
-  @Override
-  public byte[] readEnd(String name, int length) {
-    byte[] all = read(name);
-    return Arrays.copyOfRange(all, Math.max(0, all.length - length), all.length);
   }
 
   @Override

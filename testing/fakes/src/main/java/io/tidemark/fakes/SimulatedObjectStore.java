@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** An object store in memory, whose calls can fail before or after they have taken effect. */
-public final class SimulatedObjectStore implements ObjectStore {
+public final class SimulatedObjectStore implements WholeObjects {
   private static final int LATEST_EFFECT_MILLIS = 10_000;
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
@@ -71,19 +71,6 @@ public final class SimulatedObjectStore implements ObjectStore {
       throw ObjectStoreFailure.loss(name + " is missing");
     }
     return contents.clone();
-  }
-
-  @Override
-  public byte[] read(String name, int offset, int length) {
-    byte[] all = read(name);
-    return Arrays.copyOfRange(
-        all, Math.min(offset, all.length), Math.min(offset + length, all.length));
-  }
-
-  @Override
-  public byte[] readEnd(String name, int length) {
-    byte[] all = read(name);
-    return Arrays.copyOfRange(all, Math.max(0, all.length - length), all.length);
   }
 
   @Override
