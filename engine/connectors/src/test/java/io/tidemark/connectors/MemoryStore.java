@@ -1,10 +1,7 @@
 package io.tidemark.connectors;
 
 import io.tidemark.fakes.WholeObjects;
-
-import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;

@@ -119,7 +119,8 @@ final class FileDraft {
   }
 
   private void write(int column, byte[] bytes, int start, int length) {
-    if (length >= 0) { columns[column].padTo(rows);
+    if (length >= 0) {
+      columns[column].padTo(rows);
       columns[column].add(0, bytes, start, length);
       recordBytes += length;
     }
@@ -152,10 +153,9 @@ final class FileDraft {
   }
 
   private void endRow(long offset) {
-    
+
     columns[RecordTable.PARTITION].add(0, partition);
     columns[RecordTable.OFFSET].add(0, offset);
-    
 
     nextOffset = offset + 1;
     rows++;

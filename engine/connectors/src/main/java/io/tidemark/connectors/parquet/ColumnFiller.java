@@ -35,7 +35,7 @@ public final class ColumnFiller {
   private byte[] repetitions = new byte[FIRST_CAPACITY];
   private byte[] definitions = new byte[FIRST_CAPACITY];
   private int entries;
-private int groupRows;
+  private int groupRows;
 
   /** The values, or the strings' lengths. */
   private long[] numbers = new long[FIRST_CAPACITY];
@@ -102,7 +102,7 @@ private int groupRows;
   /** Begins another group. */
   void goOnIn(PageWriter next) {
     pages = next;
-groupRows = 0;
+    groupRows = 0;
   }
 
   /** Ends the page, which must have an entry. */

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ParquetProperties;
@@ -66,7 +65,10 @@ public final class ParquetOutput {
 
   /** Ends a group of at least one row. Columns that have got fewer end with nulls. */
   public void endGroup(int rows) {
-    for (ColumnFiller column : columns) { column.padTo(rows); column.writePage(); }
+    for (ColumnFiller column : columns) {
+      column.padTo(rows);
+      column.writePage();
+    }
     try {
       file.startBlock(rows);
       pages.flushToFileWriter(file);
