@@ -83,7 +83,11 @@ final class Episode {
       case GrayCase.RestartAll _ ->
           List.of(
               Target.atMost("first answer", secondsAfterHealing(firstAnswerMillis), 10, "s")
-                  .noting(format("the last error at %.1f s", secondsAfterHealing(lastErrorMillis))),
+                  .noting(
+                      String.format(
+                          Locale.ROOT,
+                          "the last error at %.1f s",
+                          secondsAfterHealing(lastErrorMillis))),
               Target.atMost("fresh after the start", stale, 40, "s"));
     };
   }
@@ -105,9 +109,9 @@ final class Episode {
     return List.of(
         Target.atMost("freshness p99", sorted[sorted.length * 99 / 100] / 1e3, 3, "s"),
         Target.atMost("worst from the fifth second", worst / 1e3, 2, "s")
-            .noting(format("stale until %.1f s after the end", staleSeconds)),
+            .noting(String.format(Locale.ROOT, "stale until %.1f s after the end", staleSeconds)),
         Target.atMost("other gateways' p99", p99Millis, 25, "ms")
-            .noting(format("%d refusals, %d failed", refused, failed)));
+            .noting(String.format(Locale.ROOT, "%d refusals, %d failed", refused, failed)));
   }
 
   /** A lag is the age of the oldest event that the newest answer lacks. */
@@ -139,9 +143,5 @@ final class Episode {
 
   private double secondsAfterHealing(long millis) {
     return Math.max(0, Math.min(millis, endMillis) - healedMillis) / 1e3;
-  }
-
-  private static String format(String pattern, Object... values) {
-    return String.format(Locale.ROOT, pattern, values);
   }
 }

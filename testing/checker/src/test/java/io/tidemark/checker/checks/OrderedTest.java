@@ -46,14 +46,14 @@ class OrderedTest {
   @EnumSource
   void oneWrongNumber(TradeView view) {
     long[][] rows = answer(view, EVENTS);
-    rows[rows.length - 1][2 + view.ordinal() % TradeView.NUMBERS]++;
+    rows[rows.length - 1][1 + TradeView.NUMBERS]++;
 
     story.breaks("Frames and as-of", () -> story.read(Query.of(view), 0, EPOCH + 1, rows));
   }
 
   @Test
   void aNewViewThatCountsLateEvents() {
-    int twin = TradeView.NEIGHBOURS.ordinal();
+    int twin = List.of(TradeView.values()).indexOf(TradeView.NEIGHBOURS);
     story.read(Query.TWIN, twin, EPOCH, answer(TradeView.NEIGHBOURS, EVENTS));
 
     story.breaks(
