@@ -27,7 +27,7 @@ in one epoch to make a sorted run. The views were split, and a few keys now have
 
 ## What it found
 
-No answer was wrong in 14 runs with 45 faults, before and after the logged windows and the sorted runs. Four of those runs had archives.
+No answer was wrong in 12 runs with 43 faults, before and after the logged windows and the sorted runs. Four of those runs had archives.
 
 - **A read was refused with no fault.** In one of three runs on 16 CPUs, at e35d720d1, the view that sums prices of two scales gave `57P03` once, for "a burst". It takes 750 events a second.
   The likely cause is a shard's change between the two forms of a window's state; that was not proven.
