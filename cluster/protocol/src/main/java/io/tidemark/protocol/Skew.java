@@ -78,28 +78,11 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
                     .stream());
   }
 
-  /**
-   * Returns those ahead that this source meets in a view itself, and not only in one of its inputs.
-   * So an index, a sink or a filter over a view goes by that view's option. A pause is exempt,
-   * since the operator has asked for it.
-   */
+  /** Returns those ahead that a view ties this source to. A pause is exempt, as it was asked for. */
   public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
-    if (ViewOptions.allowSkew(view.options())
-        || !catalog.inputs().rootsOf(view.id()).contains(source)
-        || (catalog.get(source) instanceof Relation.Source own && own.paused())) {
-      return Stream.empty();
-    }
-    List<RelationId> carriers = carriersOf(source, view, catalog);
-    return ahead.keySet().stream()
-        .filter(other ->
-            carriersOf(other, view, catalog).stream()
-                .anyMatch(input -> !carriers.equals(List.of(input))));
-  }
-
-  private static List<RelationId> carriersOf(RelationId root, Relation.View view, Catalog catalog) {
-    return view.reads().stream()
-        .filter(input -> input.equals(root) || catalog.inputs().needs(input, root))
-        .toList();
+    return catalog.inputs().tiedIn(view.id(), source).stream()
+        .filter(ahead::containsKey)
+        .filter(_ -> !(catalog.get(source) instanceof Relation.Source own && own.paused()));
   }
 
   /** Returns whether reads wait for the end of any part of it. */

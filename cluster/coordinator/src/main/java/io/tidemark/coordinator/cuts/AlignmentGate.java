@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.cuts;
 
+import io.tidemark.plan.catalog.SharedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
@@ -92,20 +93,19 @@ public final class AlignmentGate {
     return previous;
   }
 
+  /** Views that allow skew count too, so that their pairs' past is known when that option ends. */
   private static SortedMap<RelationId, SortedSet<RelationId>> partnersIn(Catalog catalog) {
     Set<RelationId> sources = CutTaker.sourcesReadIn(catalog);
+    SharedInputs inputs = catalog.inputs();
     SortedMap<RelationId, SortedSet<RelationId>> all = new TreeMap<>();
-    catalog
-        .views()
-        .map(view ->
-            catalog.inputs().rootsOf(view.id()).stream()
-                .filter(sources::contains)
-                .collect(Collectors.toSet()))
-        .filter(roots -> roots.size() > 1)
-        .distinct()
-        .forEach(roots ->
-            roots.forEach(root -> all.computeIfAbsent(root, _ -> new TreeSet<>()).addAll(roots)));
-    all.forEach((source, others) -> others.remove(source));
+    for (Relation.View view : catalog.views().toList()) {
+      for (RelationId root : inputs.rootsOf(view.id())) {
+        all.computeIfAbsent(root, _ -> new TreeSet<>()).addAll(inputs.partnersIn(view.id(), root));
+      }
+    }
+    all.keySet().retainAll(sources);
+    all.values().forEach(others -> others.retainAll(sources));
+    all.values().removeIf(Set::isEmpty);
     return all;
   }
 

@@ -34,7 +34,8 @@ public final class CutTaker {
    * An answer that comes later is no part of a round's cut, since it may hold events that are
    * further ahead than {@link Timings#alignedMillis} allows.
    */
-  private static final long LONGEST_NANOS = Duration.ofMillis(1800).toNanos();
+  private static final long LONGEST_NANOS =
+      Duration.ofMillis(Timings.DIRECT.alignedMillis()).toNanos() - ROUND_NANOS;
 
   /** If this thread stands still for longer, the open rounds end, so that cuts stay narrow. */
   private static final long STANDSTILL_NANOS = Duration.ofMillis(500).toNanos();

@@ -107,7 +107,7 @@ final class SourceAlignment {
       SortedSet<RelationId> free = new TreeSet<>();
       for (RelationId view : views) {
         List<RelationId> sources = new ArrayList<>(rootsOf(view));
-        if (allowsSkew(view)) {
+        if (catalog.inputs().allowsSkew(view)) {
           sources.removeAll(kept);
         }
         if (group.containsAll(sources) && Collections.disjoint(sources, kept)) {
@@ -159,34 +159,19 @@ final class SourceAlignment {
     /** Adds the sources that the views which count tie to some others. */
     private void addTied(
         Set<RelationId> sources, Set<RelationId> views, Predicate<RelationId> counts) {
-      for (boolean grew = true; grew; ) {
-        grew = false;
-        for (RelationId view : views) {
-          if (counts.test(view)
-              && needsInStep(view)
-              && !Collections.disjoint(rootsOf(view), sources)) {
-            grew |= sources.addAll(rootsOf(view));
-          }
-        }
+      List<RelationId> ties = views.stream().filter(counts).toList();
+      Deque<RelationId> found = new ArrayDeque<>(sources);
+      while (!found.isEmpty()) {
+        RelationId source = found.remove();
+        ties.stream()
+            .flatMap(view -> catalog.inputs().tiedIn(view, source).stream())
+            .filter(other -> standings.containsKey(other) && sources.add(other))
+            .forEach(found::add);
       }
     }
 
     private boolean isCritical(RelationId view) {
       return catalog.hasPriority(view, ViewPriority.CRITICAL);
-    }
-
-    /** Where all sources come through one input, the option of that input counts. */
-    private boolean needsInStep(RelationId id) {
-      return !allowsSkew(id)
-          && catalog.get(id) instanceof Relation.View view
-          && view.reads().stream()
-                  .filter(input -> standings.containsKey(input) || !rootsOf(input).isEmpty())
-                  .count()
-              > 1;
-    }
-
-    private boolean allowsSkew(RelationId id) {
-      return catalog.get(id) instanceof Relation.View view && ViewOptions.allowSkew(view.options());
     }
 
     private SortedSet<RelationId> readersOf(Set<RelationId> sources) {

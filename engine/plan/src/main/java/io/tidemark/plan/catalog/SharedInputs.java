@@ -22,6 +22,11 @@ public final class SharedInputs {
   private final Map<RelationId, SortedSet<RelationId>> roots = new HashMap<>();
   private final Map<RelationId, List<RelationId>> readers = new HashMap<>();
 
+  /** For each view, the roots of each of its inputs. */
+  private final Map<RelationId, List<Set<RelationId>>> sides = new HashMap<>();
+
+  private final Set<RelationId> allowingSkew = new HashSet<>();
+
   SharedInputs(List<Relation> relations) {
     Map<RelationId, RelationId> streams = new HashMap<>();
     for (Relation relation : relations) {
@@ -30,12 +35,18 @@ public final class SharedInputs {
       } else if (relation instanceof Relation.View view) {
         Set<RelationId> all = new HashSet<>(Set.of(view.id()));
         SortedSet<RelationId> own = new TreeSet<>();
-        for (RelationId input : view.reads()) {
+        List<Set<RelationId>> ofInputs = new ArrayList<>();
+        for (RelationId input : new TreeSet<>(view.reads())) {
           all.addAll(upstream.getOrDefault(input, Set.of(input)));
-          own.addAll(
+          ofInputs.add(
               roots.containsKey(input)
                   ? rootsOf(input)
                   : Set.of(streams.getOrDefault(input, input)));
+          own.addAll(ofInputs.getLast());
+        }
+        sides.put(view.id(), ofInputs);
+        if (ViewOptions.allowSkew(view.options())) {
+          allowingSkew.add(view.id());
         }
         upstream.put(view.id(), all);
         roots.put(view.id(), own);
@@ -54,6 +65,30 @@ public final class SharedInputs {
   /** Returns the published views and indexes over a stream or a table. */
   public List<RelationId> readersOf(RelationId root) {
     return readers.getOrDefault(root, List.of());
+  }
+
+  /** Returns the roots that one meets in a view itself, and not only in one of its inputs. */
+  public SortedSet<RelationId> partnersIn(RelationId view, RelationId root) {
+    List<Set<RelationId>> all = sides.getOrDefault(view, List.of());
+    long carriers = all.stream().filter(side -> side.contains(root)).count();
+    SortedSet<RelationId> partners = new TreeSet<>();
+    all.stream()
+        .filter(side -> carriers > (side.contains(root) ? 1 : 0))
+        .forEach(partners::addAll);
+    partners.remove(root);
+    return partners;
+  }
+
+  /**
+   * Returns those of them with which it must be in step for the view to be read. So an index, a sink
+   * or a filter over a view goes by that view's option.
+   */
+  public SortedSet<RelationId> tiedIn(RelationId view, RelationId root) {
+    return allowsSkew(view) ? Collections.emptySortedSet() : partnersIn(view, root);
+  }
+
+  public boolean allowsSkew(RelationId view) {
+    return allowingSkew.contains(view);
   }
 
   /** Returns whether a view is some relation, or lies over it. */
