@@ -1,7 +1,7 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.pacing.InputQuota;
+import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.ReliableWorkers;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.sources.PartitionAssigner;
@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The leader's controllers, whose present outputs are the rows of {@code tidemark.decisions}. */
-record Decisions(EpochSizer pacing, PartitionAssigner readers, ReliableWorkers trust) {
+record Decisions(Steering pacing, PartitionAssigner readers, ReliableWorkers trust) {
   List<Decision> list(ClusterState state, WorkerHeartbeats workers) {
     Timings timings = state.placement().grid().timings();
     long lagMillis = state.history().latest().lagMillis();
@@ -38,7 +38,12 @@ record Decisions(EpochSizer pacing, PartitionAssigner readers, ReliableWorkers t
             null,
             quota.storedBytes().values().stream().reduce(0L, Math::max)));
     all.add(new Decision("stored_input_quota_bytes", null, quota.quotaBytes()));
-    all.addAll(pacing.decisions(workers.worstStrain()));
+    all.addAll(
+        pacing.decisions(
+            state.history().newestCatalog(),
+            state.history().latest(),
+            timings,
+            workers.worstStrain()));
     for (Placement.Member member : state.placement().members()) {
       all.add(new Decision("weight", member.node(), member.weight()));
       all.add(new Decision("partitions", member.node(), readers.countOf(member.node())));

@@ -12,7 +12,7 @@ import io.tidemark.coordinator.epochs.EpochTrace;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
-import io.tidemark.coordinator.pacing.EpochSizer;
+import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.Cause;
 import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.coordinator.placement.PlacementLimits;
@@ -111,7 +111,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
   private final SchemaReviews schemaReviews;
-  private final EpochSizer pacing = new EpochSizer();
+  private final Steering pacing = new Steering();
   private final PartitionAssigner readers;
   private final StallDetector stalls;
   private final CutSurvey cuts;

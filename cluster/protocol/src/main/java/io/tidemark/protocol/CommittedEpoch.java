@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
  * @param lagMillis how far the published views trail the sources that this epoch read from, by the
- *     leader's clock alone. {@link Timings#isBehind} judges it.
+ *     leader's clock alone. Only the sources of the highest priority count. {@link
+ *     Timings#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  * @param stoppedSources those that had stopped when the epoch was planned, and why
  * @param isTimeAhead whether its time is so far ahead of the clocks that nothing may go by it

@@ -190,12 +190,10 @@ public record EpochPlan(
       this(view, starts, budget, true, wholeBefore, judging, List.of());
     }
 
-    /**
-     * Returns the same with at most so many events for each lane, whatever the live reader takes.
-     */
-    public Replay limitedTo(int events) {
+    /** Returns the same with at most this budget. */
+    public Replay limitedTo(int events, boolean mayOutpaceLive) {
       return new Replay(
-          view, starts, Math.min(budget, events), false, wholeBefore, judging, others);
+          view, starts, Math.min(budget, events), mayOutpaceLive, wholeBefore, judging, others);
     }
 
     /** Merges the neighbours among replays of single views that differ only in the view. */

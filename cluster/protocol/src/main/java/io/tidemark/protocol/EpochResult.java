@@ -16,24 +16,24 @@ import org.jspecify.annotations.Nullable;
  * What one worker did in an epoch that it has sealed.
  *
  * @param mostEvents the largest number of events that one of its lanes read
- * @param outOfRoom whether a lane stopped reading because the epoch had all the bytes that it may
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
  * @param costs those of the paced and the new views, and of all views and sources that took much
  *     time
+ * @param costNanos what all have cost together, also those that are left out
  */
 public record EpochResult(
     long epoch,
     List<Reading> distinctReadings,
     List<RelationStatus> errors,
     int mostEvents,
-    boolean outOfRoom,
     ReadingEffort effort,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs,
+    long costNanos,
     ReviewNeed reviewNeed,
     EpochTimes times) {
   /** Each heartbeat repeats the result, so it leaves out what has cost less. */

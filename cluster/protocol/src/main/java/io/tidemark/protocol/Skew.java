@@ -2,7 +2,6 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.types.RelationId;
@@ -78,7 +77,9 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
                     .stream());
   }
 
-  /** Returns those ahead that a view ties this source to. A pause is exempt, as it was asked for. */
+  /**
+   * Returns those ahead that a view ties this source to. A pause is exempt, as it was asked for.
+   */
   public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
     return catalog.inputs().tiedIn(view.id(), source).stream()
         .filter(ahead::containsKey)

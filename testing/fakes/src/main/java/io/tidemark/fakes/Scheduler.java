@@ -13,12 +13,19 @@ final class Scheduler {
   private long nowNanos;
   private long added;
 
+  /** How long the running event has computed so far. Whatever it starts comes that much later. */
+  private long spentNanos;
+
   long nowNanos() {
-    return nowNanos;
+    return nowNanos + spentNanos;
+  }
+
+  void spend(long nanos) {
+    spentNanos += nanos;
   }
 
   void after(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + Math.max(0, delayNanos), added++, action));
+    events.add(new Event(nowNanos() + Math.max(0, delayNanos), added++, action));
   }
 
   /** Runs the next event. If none is due by the deadline, moves time there and returns false. */
@@ -30,6 +37,7 @@ final class Scheduler {
     }
     nowNanos = next.dueNanos;
     events.remove().action.run();
+    spentNanos = 0;
     return true;
   }
 }

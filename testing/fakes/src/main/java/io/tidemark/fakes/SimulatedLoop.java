@@ -11,17 +11,20 @@ final class SimulatedLoop implements Loop {
   private final SimulatedProcess process;
   private final LongSupplier taskDelayNanos;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long freeNanos;
 
   SimulatedLoop(SimulatedProcess process, LongSupplier taskDelayNanos) {
     this.process = process;
     this.taskDelayNanos = taskDelayNanos;
+    freeNanos = process.nanos();
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
     if (tasks.size() == 1) {
-      process.after(taskDelayNanos.getAsLong(), this::runFirst);
+      long busyNanos = Math.max(0, freeNanos - process.nanos());
+      process.after(busyNanos + taskDelayNanos.getAsLong(), this::runFirst);
     }
   }
 
@@ -33,6 +36,7 @@ final class SimulatedLoop implements Loop {
   private void runFirst() {
     tasks.element().run();
     tasks.remove();
+    freeNanos = process.nanos();
     if (!tasks.isEmpty()) {
       process.after(taskDelayNanos.getAsLong(), this::runFirst);
     }

@@ -101,6 +101,11 @@ public final class Simulation {
     return List.copyOf(halts);
   }
 
+  /** Has the task that calls this take some time, in which its loop does nothing else. */
+  public void spend(Duration time) {
+    scheduler.spend(time.toNanos());
+  }
+
   public void runFor(Duration time) {
     runUntil(() -> false, time);
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CriticalSourcesTest {
   private static final int PARTITIONS = 30;
   private static final int EVENTS_PER_SECOND = 4_000;
+  private static final Duration EVENT_TIME = Duration.ofNanos(600_000);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Map<String, EventLog> logs =
@@ -41,6 +42,7 @@ class CriticalSourcesTest {
     assertThat(count("clicked") - clicked).isPositive().isLessThan((count("sold") - sold) / 5);
 
     simulation.nodes().forEach(SimulatedNode::restoreLoopSpeed);
+    logs.values().forEach(log -> log.decodeBy(() -> {}));
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(count("clicked")).isEqualTo(sent);
     assertThat(count("sold")).isEqualTo(sent);
@@ -83,6 +85,7 @@ class CriticalSourcesTest {
     }
     load(2);
     simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
+    logs.values().forEach(log -> log.decodeBy(() -> simulation.spend(EVENT_TIME)));
   }
 
   private void load(int seconds) {

@@ -31,6 +31,8 @@ final class EventLog {
   private final List<Long> ends;
   private final EventLog original;
   private Supplier<Duration> arrivalClock = () -> Duration.ZERO;
+  private Runnable decoding = () -> {};
+  private boolean fillsPolls;
   private long[] starts = {};
   private boolean reachable = true;
   private final Set<Clock> cutOff = new HashSet<>();
@@ -229,6 +231,24 @@ final class EventLog {
 
   Collection<Event> before(int partition, long offset) {
     return partitions.get(partition).headMap(offset).values();
+  }
+
+  /** Has its readers take a step for each event, such as one that takes time. */
+  void decodeBy(Runnable step) {
+    decoding = step;
+  }
+
+  /** Has them read as much at a time as real ones do. */
+  void fillPolls() {
+    fillsPolls = true;
+  }
+
+  boolean fillsPolls() {
+    return fillsPolls;
+  }
+
+  void decodeOne() {
+    decoding.run();
   }
 
   /** Has it note when each further event arrives, whatever time that carries. */

@@ -117,7 +117,11 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       }
       Vector[] columns = Batch.vectorsOf(types);
       places.clear();
-      positions.replaceAll((partition, position) -> read(partition, position, columns, sink));
+      int most =
+          log.fillsPolls()
+              ? Math.ceilDiv(maxEvents, Math.max(1, positions.size()))
+              : EVENTS_PER_POLL;
+      positions.replaceAll((partition, position) -> read(partition, position, most, columns, sink));
       if (columns[0].size > 0 && sink.judgesTimes()) {
         sink.events(new Batch(columns, columns[0].size), places::get);
       } else if (columns[0].size > 0) {
@@ -126,14 +130,16 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       return columns[0].size;
     }
 
-    private long read(int partition, long from, Vector[] columns, SourceReader.Sink sink) {
+    private long read(
+        int partition, long from, int most, Vector[] columns, SourceReader.Sink sink) {
       long end = Math.min(log.ends()[partition], limits.getOrDefault(partition, UNLIMITED));
       long position = from;
-      for (int i = 0; i < EVENTS_PER_POLL; i++) {
+      for (int i = 0; i < most; i++) {
         EventLog.Event event = log.next(partition, position);
         if (event == null || event.offset() >= end) {
           return Math.max(position, end);
         }
+        log.decodeOne();
         sink.claimed(partition, event.offset());
         if (log.rejects(event)) {
           sink.rejected(partition, event.offset(), "unreadable", new byte[] {'?'});

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.cuts;
 
-import io.tidemark.plan.catalog.SharedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SharedInputs;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.SourceProgress;
@@ -20,7 +20,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.coordinator.pacing.CostlyReplays;
 import io.tidemark.coordinator.pacing.CostlyViews;
-import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.pacing.PacedViews;
 import io.tidemark.coordinator.pacing.SourceBacklogs;
+import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.plan.catalog.Catalog;
@@ -26,10 +25,9 @@ final class CostReview {
   private final Clock clock;
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
-  private final EpochSizer pacing;
+  private final Steering pacing;
   private final SourceBacklogs backlogs;
   private final CostlyViews costly;
-  private final CostlyReplays replays = new CostlyReplays();
   private Set<RelationId> bystanders = Set.of();
   private Map<RelationId, ViewCost> lastCosts = Map.of();
   private long lookedNanos;
@@ -38,7 +36,7 @@ final class CostReview {
       Clock clock,
       WorkerHeartbeats workers,
       SourceWatch watch,
-      EpochSizer pacing,
+      Steering pacing,
       SourceBacklogs backlogs) {
     this.clock = clock;
     this.workers = workers;
@@ -49,35 +47,28 @@ final class CostReview {
     lookedNanos = clock.nanos();
   }
 
-  /**
-   * Learns from an epoch that commits which views hold others back. Returns why to roll back the
-   * epochs under way, if they would be ever slower without the pacing that starts now.
-   */
-  Optional<String> committed(UncommittedEpoch sealed, CommittedEpoch epoch, Timings timings) {
+  /** Learns from an epoch that commits which views hold others back. */
+  void committed(UncommittedEpoch sealed, CommittedEpoch epoch, Timings timings) {
     Catalog catalog = sealed.planned.catalog();
     PacedViews paced = pacing.paced();
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
     backlogs.observeTables(catalog, epoch.errors(), paced.views());
     bystanders = backlogs.bystanders(catalog, clock.nanos());
-    pacing.bystanders(!bystanders.isEmpty(), workers.worstStrain().busy(), clock.nanos());
+    pacing.bystanders(!bystanders.isEmpty(), clock.nanos());
     Map<RelationId, ViewCost> costs = new HashMap<>();
     sealed.results.forEach(
         result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
     lastCosts = costs;
-    replays.observe(catalog, costs);
-    long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
     // Epochs that take longer than they stay open queue up, and each gathers more than the last.
-    boolean isSlow = sealed.workNanos > pacing.longestNanos(timings);
+    boolean isSlow =
+        sealed.workNanos
+            > Math.max(
+                timings.longestEpoch().toNanos(),
+                paced.views().isEmpty() ? 0 : sealed.planned.plan().deadlineNanos());
     costly.countWorkers(sealed.results.size());
     Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
-    paced.observe(
-        catalog,
-        sealed.results,
-        epoch,
-        tookNanos,
-        pacing.pacedAimNanos(tookNanos, timings.overhead()));
-    return isSlow ? blame(found, catalog) : Optional.empty();
+    paced.observe(catalog, sealed.results, epoch);
   }
 
   Optional<RelationId> costliest() {
@@ -105,8 +96,15 @@ final class CostReview {
     Catalog catalog = epoch.planned.catalog();
     costly.countWorkers(epoch.assignment.members().size());
     Set<RelationId> found = costly.judgeOverdue(catalog, costs, pacing.paced().views());
+    // A view that has been paced since this epoch was planned still takes all its input in it.
+    pacing.paced().views().stream()
+        .filter(view -> !epoch.planned.plan().caution().storing().containsKey(view))
+        .filter(view -> CostlyViews.tookSeconds(costs.getOrDefault(view, ViewCost.NONE).nanos()))
+        .forEach(found::add);
     found.forEach(view -> pacing.paced().addOfUnknownCost(catalog.get(view), now));
-    return blame(found, catalog);
+    return found.stream()
+        .findFirst()
+        .map(view -> "%s holds all views up".formatted(catalog.get(view).name()));
   }
 
   private Map<RelationId, ViewCost> costsSoFar(NodeId member, UncommittedEpoch epoch) {
@@ -124,18 +122,8 @@ final class CostReview {
         .orElse(Map.of());
   }
 
-  private static Optional<String> blame(Set<RelationId> views, Catalog catalog) {
-    return views.stream()
-        .findFirst()
-        .map(view -> "%s holds all views up".formatted(catalog.get(view).name()));
-  }
-
   /** See {@link SourceBacklogs#bystanders}. */
   boolean isBystander(RelationId source) {
     return bystanders.contains(source);
-  }
-
-  CostlyReplays replays() {
-    return replays;
   }
 }

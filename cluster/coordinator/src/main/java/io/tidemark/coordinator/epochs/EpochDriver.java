@@ -7,8 +7,9 @@ import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
 import io.tidemark.coordinator.cuts.AlignmentGate;
 import io.tidemark.coordinator.cuts.CutTaker;
-import io.tidemark.coordinator.pacing.EpochLength;
-import io.tidemark.coordinator.pacing.EpochSizer;
+import io.tidemark.coordinator.pacing.Allocation;
+import io.tidemark.coordinator.pacing.Rest;
+import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -36,7 +37,6 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -55,9 +55,6 @@ import java.util.stream.Stream;
  * Each barrier can bring the newest placement's members and leaders into force.
  */
 public final class EpochDriver {
-  /** How many closed epochs of a backlog may be unsealed. More would only delay other sources. */
-  private static final int MOST_QUEUED = 2;
-
   private final Clock clock;
   private final NodeId self;
   private final Broadcast broadcast;
@@ -67,14 +64,14 @@ public final class EpochDriver {
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
   private final AlignmentGate gate;
-  private final EpochSizer pacing;
+  private final Steering pacing;
   private final Commits commits;
   private final Backfills builds;
   private final EpochPlanner planner;
   private final PartitionAssigner readers;
   private final EpochTrace trace;
   private final ThresholdReviews reviews;
-  private final EpochLength cadence;
+  private final Rest rest;
   private final PriorVersions priorVersions;
   private final long generation;
 
@@ -119,14 +116,14 @@ public final class EpochDriver {
       Broadcast broadcast,
       SourceWatch watch,
       CutTaker cutTaker,
-      EpochSizer pacing,
+      Steering pacing,
       PartitionAssigner readers,
       EpochTrace trace,
       Commits commits) {
     this.clock = platform.clock();
     self = platform.network().self();
     this.broadcast = broadcast;
-    cadence = new EpochLength(clock);
+    rest = new Rest(clock);
     assignment = Assignment.of(state.placement());
     firstVersion = assignment.version();
     this.readers = readers;
@@ -215,7 +212,7 @@ public final class EpochDriver {
 
   /** Ends a rest, because the log has changed. */
   public void stir() {
-    cadence.stir();
+    rest.stir();
   }
 
   /** Has an epoch come soon even at rest, because a query waits for it. */
@@ -226,10 +223,7 @@ public final class EpochDriver {
   /** Returns whether the open epoch may stay open for long. */
   public boolean isResting() {
     UncommittedEpoch open = epochs.peekLast();
-    return open != null
-        && open.opener.resting()
-        && cadence.isQuiet()
-        && wantedEpoch < open.number();
+    return open != null && open.opener.resting() && rest.isQuiet() && wantedEpoch < open.number();
   }
 
   public void restartDeadline() {
@@ -286,14 +280,15 @@ public final class EpochDriver {
       restartDeadline();
       return;
     }
+    noteSeals();
     while (epochs.size() > 1 && whyRollBack.isEmpty() && tryCommit(epochs.getFirst())) {
       epochs.removeFirst();
     }
     if (epochs.size() > 1 && whyRollBack.isEmpty()) {
       whyRollBack = planner.costs().judgeOverdue(epochs.getFirst());
     }
-    if (!epochs.isEmpty() && cadence.isQuiet() && isStirring(epochs.getLast())) {
-      cadence.stir();
+    if (!epochs.isEmpty() && rest.isQuiet() && isStirring(epochs.getLast())) {
+      rest.stir();
     }
     // Workers drop rows of a generation that they have not entered, so all must have before any
     // flow.
@@ -325,19 +320,45 @@ public final class EpochDriver {
     if (lastClosed) {
       return false;
     }
-    long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
+    long restNanos = isResting() ? rest.restNanos(open.openedNanos) : 0;
     // Workers go on to such an epoch's ends after its barrier, and must not idle until the next
     // plan.
-    boolean isCatchingUp = open.planned.plan().isCatchingUp();
+    Allocation allocation = open.planned.allocation();
+    boolean hurries = open.planned.plan().isCatchingUp() && allocation.mayHurry();
     if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())
-        || (isCatchingUp && pacing.mayHurry(ageNanos, timings()))) {
-      return inFlight < Timings.EPOCHS_IN_FLIGHT && (!isCatchingUp || unsealed() <= MOST_QUEUED);
+        || (hurries && 2 * ageNanos >= timings().epoch().toNanos())) {
+      return inFlight < Timings.EPOCHS_IN_FLIGHT
+          && unsealed().size() <= (hurries || allocation.mayQueue() ? 1 : 0);
     }
     return inFlight == 0 && isAwaited(open);
   }
 
-  private long unsealed() {
-    return epochs.stream().filter(epoch -> epoch.results.isEmpty()).count();
+  /** Returns the closed epochs that some member has yet to seal. */
+  private List<UncommittedEpoch> unsealed() {
+    return epochs.stream()
+        .filter(epoch -> epoch.results.isEmpty() && !epoch.equals(epochs.getLast()))
+        .toList();
+  }
+
+  private void noteSeals() {
+    for (UncommittedEpoch epoch : unsealed()) {
+      List<Placement.Member> members = epoch.assignment.members();
+      if (!sealing.allMatch(members, member -> epoch.sealedBy(member, workers) != null)) {
+        return;
+      }
+      epoch.results =
+          members.stream()
+              .map(member -> requireNonNull(epoch.sealedBy(member, workers)).unpack())
+              .toList();
+      epoch.workNanos =
+          pacing.sealed(
+              epoch.planned.plan(),
+              epoch.planned.catalog(),
+              proposed,
+              epoch.results,
+              epoch.closedNanos,
+              clock.nanos());
+    }
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */
@@ -395,9 +416,9 @@ public final class EpochDriver {
             timeMicros,
             plan,
             reassigns ? assignment : null,
-            cadence.isQuiet() && !lastClosed,
-            Duration.ofNanos(cadence.lengthNanos(timings(), pacing)),
-            reviews.takeNext(cadence.isQuiet()),
+            rest.isQuiet() && !lastClosed,
+            planned.allocation().length(),
+            reviews.takeNext(rest.isQuiet()),
             state.history().latest().sinks());
     epochs.add(
         new UncommittedEpoch(
@@ -443,21 +464,7 @@ public final class EpochDriver {
 
   private boolean tryCommit(UncommittedEpoch epoch) {
     if (epoch.results.isEmpty()) {
-      List<Placement.Member> members = epoch.assignment.members();
-      if (!sealing.allMatch(members, member -> epoch.sealedBy(member, workers) != null)) {
-        return false;
-      }
-      epoch.results =
-          members.stream()
-              .map(member -> requireNonNull(epoch.sealedBy(member, workers)).unpack())
-              .toList();
-      epoch.workNanos =
-          pacing.observe(
-              epoch.closedNanos,
-              clock.nanos(),
-              epoch.results,
-              epoch.planned.plan(),
-              timings().overhead());
+      return false;
     }
     whyRollBack = reviews.judge(epoch.results);
     if (whyRollBack.isPresent() || !allHaveStored() || commits.areHeldBack()) {
@@ -489,10 +496,13 @@ public final class EpochDriver {
         .cutPacing()
         .committed(epoch.planned.plan(), epoch.assignment, epoch.results, proposed, next);
     proposed = next;
-    pacing.trailing(next.lagMillis(), timings(), clock.nanos());
-    whyRollBack = planner.costs().committed(epoch, next, timings());
+    pacing.committed(
+        clock.nanos() - epoch.closedNanos,
+        summary.worstLagMillis(next, watch),
+        timings(),
+        clock.nanos());
+    planner.costs().committed(epoch, next, timings());
     proposedNanos = clock.nanos();
-    cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
         || next.knownSkews().stream().anyMatch(skew -> skew.isAwaitedAt(epoch.timeMicros))
         || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
@@ -501,7 +511,7 @@ public final class EpochDriver {
             .anyMatch(RelationStatus::passes)
         || epoch.results.stream()
             .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
-      cadence.stir();
+      rest.stir();
     }
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     watch.noteObstacles(summary.readings());

@@ -183,8 +183,12 @@ public final class CostlyViews {
    */
   private static boolean leaveNoDoubt(
       List<RelationId> views, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
-    return nanosOf(views, costs) >= PlacementLimits.REVIEW.toNanos()
-        && takeMost(views, costs, paced, FAR_MORE);
+    return tookSeconds(nanosOf(views, costs)) && takeMost(views, costs, paced, FAR_MORE);
+  }
+
+  /** Returns whether so much time in one epoch is worth a rollback. */
+  public static boolean tookSeconds(long nanos) {
+    return nanos >= PlacementLimits.REVIEW.toNanos();
   }
 
   /** Returns whether some views cost so many times as much as all other work that cannot wait. */

@@ -41,12 +41,4 @@ final class IngestTrend {
   boolean isCatchingUp() {
     return live == Live.CATCHING_UP;
   }
-
-  boolean isLevel() {
-    return live == Live.LEVEL;
-  }
-
-  boolean isOverloaded() {
-    return live == Live.OVERLOADED;
-  }
 }

@@ -36,9 +36,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which views are {@linkplain CatchUp paced}, and how much input each gets. A view is paced
- * while it would otherwise hold others back, and for a minute longer. Workers look for stored input
- * only in paced views, so a view first stops storing, and is let go once such an epoch has
+ * Decides which views are {@linkplain CatchUp paced}, and what each does in an epoch. A view is
+ * paced while it would otherwise hold others back, and for a minute longer. Workers look for stored
+ * input only in paced views, so a view first stops storing, and is let go once such an epoch has
  * committed with nothing left. A new leader knows only those that the last commit shows behind.
  */
 public final class PacedViews {
@@ -52,14 +52,13 @@ public final class PacedViews {
   /** By build, while it waits for nothing else: whether the operators that it keeps are level. */
   private final Map<RelationId, Boolean> switching = new HashMap<>();
 
-  private boolean hasRoom;
-  private boolean sourcesCatchUp;
-
   private static final class Pace {
     /** A window rewrites a partition once for all of a step, so small steps only add bursts. */
     final boolean sharesBursts;
 
+    /** The most rows of an epoch, by the bursts that it has had. Its time may allow fewer. */
     int rows;
+
     long neededNanos;
     Stamp lastStoring = Stamp.ORIGIN;
 
@@ -95,14 +94,8 @@ public final class PacedViews {
     }
   }
 
-  /** Takes note of whether the sources keep up and the lanes have time to spare. */
-  void noteRoom(boolean exists) {
-    hasRoom = exists;
-  }
-
-  /** Takes note of whether sources are behind, and may gain ground if other work waits. */
-  void noteCatchingUp(boolean sourcesDo) {
-    sourcesCatchUp = sourcesDo;
+  Set<RelationId> all() {
+    return paces.keySet();
   }
 
   /** Returns the paced views, without those that are spared and so have to be judged anew. */
@@ -142,7 +135,12 @@ public final class PacedViews {
 
   /** Returns what the paced views do in the next epoch. */
   public List<CatchUp> plan(
-      Stamp stamp, Catalog catalog, CommittedEpoch latest, ThrottledViews caution, long nowNanos) {
+      Stamp stamp,
+      Catalog catalog,
+      CommittedEpoch latest,
+      ThrottledViews caution,
+      Allocation allocation,
+      long nowNanos) {
     Set<RelationId> blocked =
         caution.blocked().stream()
             .filter(RelationStatus::confined)
@@ -161,6 +159,7 @@ public final class PacedViews {
         .filter(view -> catalog.mayLeaveBehind(view) && readsOperators(view, catalog))
         .forEach(view -> addCostly(catalog.get(view), nowNanos));
     forgetOthers(catalog, latest, nowNanos);
+    Set<RelationId> bursting = bursting(catalog, latest);
 
     List<CatchUp> all = new ArrayList<>();
     paces.forEach((view, pace) -> {
@@ -184,14 +183,19 @@ public final class PacedViews {
         pace.limit(Math.min(pace.rows, pace.takenRows) / 2);
       }
       pace.overloaded = overloaded.contains(view);
+      long paidRows =
+          pace.sharesBursts && bursting.contains(view)
+              ? MOST_ROWS
+              : allocation.rows().getOrDefault(view, Long.MAX_VALUE);
+      int rows = Math.clamp(paidRows, LEAST_ROWS, pace.rows);
       if (heir != null && build != null && switching.containsKey(build.id())) {
-        all.add(new CatchUp(view, stores, pace.rows, keptOperators(heir)));
+        all.add(new CatchUp(view, stores, rows, keptOperators(heir)));
       } else {
         // Fewer rows would not make a window cheaper, so it gives way by taking none.
         boolean givesWay =
-            sourcesCatchUp && pace.sharesBursts && stores && latest.hasWorkLeft(view);
+            allocation.yields() && pace.sharesBursts && stores && latest.hasWorkLeft(view);
         boolean rests = pace.overloaded || givesWay || caution.halted().contains(view);
-        all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
+        all.add(new CatchUp(view, stores, rests ? 0 : rows, List.of()));
       }
     });
     all.sort(
@@ -224,58 +228,25 @@ public final class PacedViews {
                 && !pace.mayStoreAfter(latest));
   }
 
-  /**
-   * Learns from an epoch whose work took this long. Workers stop at the deadline, but only the
-   * leader sees what the rows that they have let through cost later stages.
-   *
-   * <p>Each view may have the same CPU time: what the costliest has had, scaled so that the epoch
-   * meets its aim. So the costliest gives way first, and one that needs less leaves the rest to
-   * others. See journal/catching-up.md.
-   */
-  public void observe(
-      Catalog catalog,
-      List<EpochResult> results,
-      CommittedEpoch epoch,
-      long tookNanos,
-      long aimNanos) {
-    Set<RelationId> bursting = in(WorkLeft.Bursting.class, epoch);
-    bursting.removeAll(catalog.suspended().keySet());
-    Map<RelationId, ViewCost> costs = new HashMap<>();
-    paces.keySet().forEach(view -> costs.put(view, weighedCost(view, catalog, results)));
-    // A cost that fewer rows would not lower is no measure for the others.
-    long mostNanos =
-        costs.entrySet().stream()
-            .filter(
-                cost -> cost.getValue().rows() > LEAST_ROWS && !bursting.contains(cost.getKey()))
-            .mapToLong(cost -> cost.getValue().nanos())
-            .max()
-            .orElse(0);
+  /** Learns from an epoch that commits how many rows each view can take without a burst. */
+  public void observe(Catalog catalog, List<EpochResult> results, CommittedEpoch epoch) {
+    Set<RelationId> bursting = bursting(catalog, epoch);
     paces.forEach((view, pace) -> {
-      ViewCost cost = requireNonNull(costs.get(view));
-      if (cost.rows() == 0) {
-        return;
+      long rows =
+          results.stream()
+              .mapToLong(result -> result.costs().getOrDefault(view, ViewCost.NONE).rows())
+              .reduce(0, Math::max);
+      pace.takenRows = rows == 0 ? pace.takenRows : rows;
+      if (pace.sharesBursts || !bursting.contains(view)) {
+        pace.limit(Math.max(pace.rows, rows + rows / 2));
       }
-      pace.takenRows = cost.rows();
-      double share = (double) Math.max(mostNanos, cost.nanos()) * aimNanos / Math.max(1, tookNanos);
-      // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      double lanes = hasRoom ? (double) cost.nanos() / cost.serialNanos() : 1;
-      long shareNanos = (long) Math.max(share, lanes * tookNanos / 4 / paces.size());
-      if (bursting.contains(view)) {
-        shareNanos = pace.sharesBursts ? Long.MAX_VALUE : Math.min(shareNanos, cost.nanos());
-      }
-      pace.limit(EpochSizer.fit(pace.rows, cost.rows(), 1.5, cost.nanos(), shareNanos));
     });
   }
 
-  /** Returns the most that a view has cost a worker. A background view's time counts twice. */
-  private static ViewCost weighedCost(RelationId view, Catalog catalog, List<EpochResult> results) {
-    List<ViewCost> costs =
-        results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
-    int weight = catalog.hasPriority(view, ViewPriority.BACKGROUND) ? 2 : 1;
-    return new ViewCost(
-        weight * costs.stream().mapToLong(ViewCost::nanos).reduce(1, Math::max),
-        costs.stream().mapToLong(ViewCost::rows).max().orElse(0),
-        weight * costs.stream().mapToLong(ViewCost::serialNanos).reduce(1, Math::max));
+  private static Set<RelationId> bursting(Catalog catalog, CommittedEpoch epoch) {
+    Set<RelationId> bursting = in(WorkLeft.Bursting.class, epoch);
+    bursting.removeAll(catalog.suspended().keySet());
+    return bursting;
   }
 
   /** Returns whether a view's stored input has grown in the last lap in which it took any. */

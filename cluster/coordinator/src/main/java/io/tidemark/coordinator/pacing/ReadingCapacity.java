@@ -17,11 +17,6 @@ public final class ReadingCapacity {
   /** An epoch that takes less mostly shows its fixed costs. */
   private static final double TELLING_SHARE = 0.25;
 
-  /**
-   * Only an epoch that has ends shows what time allows, so none goes far beyond those before it.
-   */
-  private static final double MOST_GROWTH = 8;
-
   /** A stretch that compaction has emptied says little about the next. */
   private static final double MOST_OFFSETS_PER_EVENT = 64;
 
@@ -40,7 +35,8 @@ public final class ReadingCapacity {
       return;
     }
     Capacity known = workers.getOrDefault(worker, UNTRIED);
-    double fitting = offsets / Math.max(effort.share(), 1 / MOST_GROWTH);
+    // Only an epoch that has ends shows what time allows, so none goes far beyond those before it.
+    double fitting = offsets / Math.max(effort.share(), 1.0 / Price.REACH);
     workers.put(
         worker,
         new Capacity(

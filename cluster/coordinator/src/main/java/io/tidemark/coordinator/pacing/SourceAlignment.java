@@ -3,8 +3,6 @@ package io.tidemark.coordinator.pacing;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;

@@ -98,16 +98,9 @@ public final class PlacementLimits {
   /** Each epoch syncs six files on three nodes. At this length that is under a gigabyte a day. */
   public static final long LONGEST_REST_NANOS = Timings.LONGEST_REST.toNanos();
 
-  /** How long workers should take to seal an epoch, at most. */
-  public static final long SEAL_NANOS = Duration.ofMillis(400).toNanos();
-
-  /** Far behind, long epochs pay, because they write fewer rows for each event. */
-  public static final long DEEP_SEAL_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** The shortest epoch while ingest is behind. */
-  public static final Duration BEHIND_EPOCH = Duration.ofMillis(200);
-
-  /** The least of a lane's budget of live events, unless memory or a disk runs short. */
+  /**
+   * The least of a lane's budget of events in a deep backlog, unless memory or a disk runs short.
+   */
   public static final int LEAST_LANE_EVENTS = 2_000;
 
   public static final int MOST_LANE_EVENTS = 400_000;
@@ -116,9 +109,6 @@ public final class PlacementLimits {
   public static final double SHORT_DISK_SHARE = 0.1;
 
   // Backfills
-
-  /** Less than a backlog may take, so that a failure during a build finds the tables fresh. */
-  public static final long BACKFILL_SEAL_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Backfills wait this long for live events that gain no ground. */
   public static final long LONGEST_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -130,9 +120,6 @@ public final class PlacementLimits {
 
   /** Live events that trail this far will not be fresh soon, whatever builds do. */
   public static final long HOPELESS_MILLIS = 60_000;
-
-  /** How many shards of stored tables a new view loads in its first epoch. */
-  public static final int FIRST_BACKFILL_SHARDS = 4;
 
   private PlacementLimits() {}
 }

@@ -7,8 +7,8 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.cuts.Cuts;
 import io.tidemark.coordinator.epochs.EpochPlanner;
-import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.pacing.PacedViews;
+import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -105,7 +105,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             new WorkerHeartbeats(clock, null),
             watch,
             new Cuts(Cuts.Image.EMPTY),
-            new EpochSizer(),
+            new Steering(),
             new PartitionAssigner(clock),
             new Backfills(clock, state, watch, new PacedViews(), state::apply),
             state::apply)

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.pacing;
 
+import static io.tidemark.coordinator.pacing.ModelWorker.epoch;
 import static io.tidemark.coordinator.state.LoggedDdl.replace;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,14 +17,12 @@ import io.tidemark.plan.state.CatchUp;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.WorkLeft;
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,15 +133,18 @@ class ReplacedViewsTest {
   }
 
   private List<RelationId> storing(RelationStatus... errors) {
-    return paced.plan(Stamp.ORIGIN, log.catalog(), epoch(errors), ThrottledViews.NONE, 0).stream()
+    return paced
+        .plan(
+            Stamp.ORIGIN,
+            log.catalog(),
+            epoch(errors),
+            ThrottledViews.NONE,
+            new ModelWorker().allocate(),
+            0)
+        .stream()
         .filter(CatchUp::stores)
         .map(CatchUp::view)
         .toList();
-  }
-
-  private static CommittedEpoch epoch(RelationStatus... errors) {
-    return new CommittedEpoch(
-        Stamp.ORIGIN, 0, 0, 0, 1, new TreeMap<>(), new TreeMap<>(), List.of(errors));
   }
 
   private LoggedDdl.Text normal(String name, String input) {

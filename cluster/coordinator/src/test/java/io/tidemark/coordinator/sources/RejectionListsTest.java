@@ -40,12 +40,12 @@ class RejectionListsTest {
                     List.of(),
                     List.of(),
                     0,
-                    false,
                     ReadingEffort.NONE,
                     0,
                     new TreeMap<>(Map.of(SOURCE, list)),
                     List.of(),
                     new TreeMap<>(),
+                    0,
                     ReviewNeed.NONE,
                     EpochTimes.NONE))
             .toList(),

@@ -72,6 +72,7 @@ final class SourcePump {
   private boolean timerSet;
   private int events;
   private int eventsBefore;
+  private long replayed;
   private Duration epochLength = Duration.ZERO;
   private int reservedEvents;
   private long reservedBytes;
@@ -127,6 +128,7 @@ final class SourcePump {
               : new ReadingTime(next.plan.deadlineNanos(), context.clock().nanos());
       eventsBefore = events;
       events = 0;
+      replayed = 0;
       eventShare.turn();
       byteShare.turn();
       reservedEvents = 0;
@@ -212,7 +214,10 @@ final class SourcePump {
     double roomShare = (double) usedBytes(closing) / Math.max(maxEpochBytes, LEAST_POLL_BYTES);
     ReadingEffort effort =
         new ReadingEffort(
-            1, events, Math.max(roomShare, readingTime == null ? 0 : readingTime.share()));
+            1,
+            events,
+            replayed,
+            Math.max(roomShare, readingTime == null ? 0 : readingTime.share()));
     long startNanos = context.clock().nanos();
     Dataflow.Output output = closing.program.forSources(index).flush();
     closing.stopwatch.laneHasRead(index, startNanos);
@@ -342,7 +347,6 @@ final class SourcePump {
     int budget = epoch.plan.eventBudget();
     int left = budget - events;
     int leftForOthers = (int) Math.min(left, eventShare.leftForOthers(budget));
-    boolean outOfRoom = bytes > maxEpochBytes || byteShare.leftForOthers(maxEpochBytes) < 0;
     boolean othersMayRead = mayReadOthers(epoch, bytes);
     int live = 0;
     if (mayReadCritical(epoch, bytes)) {
@@ -356,18 +360,15 @@ final class SourcePump {
     } else if (budget > 0 && reservedBytes <= wholeRoom() / 4) {
       live += pollReserved(workerSources, dataflow);
     }
-    if (outOfRoom) {
-      epoch.outOfRoom = true;
-    }
     if (live > 0 && epoch.resting) {
       epoch.resting = false;
       context.scope().onControlLoop(context.statusChanged());
     }
     // Half of the room is kept for live events, which come all through the epoch.
-    return live
-        + (bytes <= maxEpochBytes / 2
-            ? workerSources.pollReplays(dataflow, roomAfter(bytes) / 2)
-            : 0);
+    int history =
+        bytes <= maxEpochBytes / 2 ? workerSources.pollReplays(dataflow, roomAfter(bytes) / 2) : 0;
+    replayed += history;
+    return live + history;
   }
 
   private int pollLive(

@@ -69,9 +69,6 @@ final class WorkerEpoch {
   /** The number of the epoch before. */
   long previous;
 
-  /** Lanes set it. */
-  volatile boolean outOfRoom;
-
   /** The lanes that may read no more towards its ends. Lanes change it. */
   final Set<Integer> spentLanes = ConcurrentHashMap.newKeySet();
 
@@ -162,12 +159,12 @@ final class WorkerEpoch {
         readings,
         writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
         mostEvents,
-        outOfRoom,
         effort,
         changedBytes,
         storedRejections,
         writes == null ? List.of() : writes.written(),
         costs(),
+        work.values().stream().mapToLong(ViewWork::nanos).sum(),
         review.need(),
         stopwatch.sealed());
   }

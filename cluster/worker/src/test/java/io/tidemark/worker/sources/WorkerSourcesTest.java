@@ -231,7 +231,7 @@ class WorkerSourcesTest {
                     budgets.applyAsInt(view),
                     new long[0],
                     EpochPlan.Judging.NONE))
-            .map(replay -> isCostly ? replay.limitedTo(replay.budget()) : replay)
+            .map(replay -> isCostly ? replay.limitedTo(replay.budget(), false) : replay)
             .toList();
     List<EpochPlan.Feed> feeds =
         catalog.sources().stream()

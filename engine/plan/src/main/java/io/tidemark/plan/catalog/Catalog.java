@@ -182,8 +182,15 @@ public record Catalog(
 
   /** Returns whether a published critical view lies over a source. */
   public boolean hasCriticalReader(RelationId source) {
+    return priorityOfReaders(source) == ViewPriority.CRITICAL;
+  }
+
+  /** Returns the highest priority of the published readers of a source, or else the lowest. */
+  public ViewPriority priorityOfReaders(RelationId source) {
     return inputs().readersOf(source).stream()
-        .anyMatch(view -> hasPriority(view, ViewPriority.CRITICAL));
+        .flatMap(view -> priorityOf(view).stream())
+        .max(ViewPriority::compareTo)
+        .orElse(hasPublishedReader(source) ? ViewPriority.NORMAL : ViewPriority.BACKGROUND);
   }
 
   /** Returns whether a relation is never left behind. That holds for all but materialized views. */

@@ -72,16 +72,14 @@ public final class SharedInputs {
     List<Set<RelationId>> all = sides.getOrDefault(view, List.of());
     long carriers = all.stream().filter(side -> side.contains(root)).count();
     SortedSet<RelationId> partners = new TreeSet<>();
-    all.stream()
-        .filter(side -> carriers > (side.contains(root) ? 1 : 0))
-        .forEach(partners::addAll);
+    all.stream().filter(side -> carriers > (side.contains(root) ? 1 : 0)).forEach(partners::addAll);
     partners.remove(root);
     return partners;
   }
 
   /**
-   * Returns those of them with which it must be in step for the view to be read. So an index, a sink
-   * or a filter over a view goes by that view's option.
+   * Returns those of them with which it must be in step for the view to be read. So an index, a
+   * sink or a filter over a view goes by that view's option.
    */
   public SortedSet<RelationId> tiedIn(RelationId view, RelationId root) {
     return allowsSkew(view) ? Collections.emptySortedSet() : partnersIn(view, root);

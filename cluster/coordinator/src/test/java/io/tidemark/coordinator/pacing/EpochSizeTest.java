@@ -1,0 +1,124 @@
+package io.tidemark.coordinator.pacing;
+
+import static io.tidemark.coordinator.pacing.ModelWorker.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.ReadingEffort;
+import io.tidemark.protocol.Timings;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The size and the length of epochs on a model of one lane. */
+class EpochSizeTest {
+  private final ModelWorker worker = new ModelWorker();
+  private final List<Long> epochMillis = new ArrayList<>();
+
+  @Test
+  void aBacklogMakesEpochsLongOnlyWhileTheyHaveRoomForMore() {
+    Duration usual = Timings.DIRECT.epoch();
+    assertThat(lengthAfterEpochsOfRoom(0.01)).isEqualTo(usual.multipliedBy(5));
+    assertThat(lengthAfterEpochsOfRoom(1)).isEqualTo(usual);
+    assertThat(lengthAfterEpochsOfRoom(0.01)).isEqualTo(usual.multipliedBy(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 350, 0, 114285", "true, 350, 0, 71428", "true, 35, 315, 400000"})
+  void bystandersMakeEpochsSmaller(boolean exist, long busyMillis, long waitMillis, int events) {
+    worker.steering.bystanders(exist, 0);
+    seal(100_000, busyMillis, waitMillis);
+    worker.steering.workChanged();
+    assertThat(eventsPerLane()).isEqualTo(events);
+  }
+
+  @Test
+  void aSourceThatJoinsOthersStartsWithAboutTheirEvents() {
+    worker.steering.workChanged();
+    assertThat(eventsPerLane()).isEqualTo(100_000);
+    seal(100_000, 100, 0);
+    seal(500, 10, 0);
+    assertThat(eventsPerLane()).as("after a trickle").isEqualTo(160_000);
+    worker.steering.workChanged();
+    assertThat(eventsPerLane()).isEqualTo(4000);
+  }
+
+  @Test
+  void oneStallIsSoonForgotten() {
+    seal(20_000, 3000, 0);
+    for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
+      seal(2000, 2, 0);
+    }
+    assertThat(eventsPerLane()).isEqualTo(16_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"390, false", "1000, false", "1000, true"})
+  void epochsThatAreSlowWhateverTheirSizeStillTakeInTheLoad(long fixedMillis, boolean bystanders) {
+    assertThat(lagMillisAfterLoad(0, fixedMillis, 100, bystanders)).isLessThan(5 * fixedMillis);
+  }
+
+  @Test
+  void soDoThoseWhoseLanesHaveAFixedCost() {
+    assertThat(lagMillisAfterLoad(390, 0, 100, false)).isLessThan(5 * 390);
+  }
+
+  @Test
+  void epochsThatAreSlowForTheirEventsStayShortUnderOverload() {
+    assertThat(lagMillisAfterLoad(0, 10, 10, false)).isGreaterThan(60_000);
+    assertThat(epochMillis.subList(20, epochMillis.size())).allMatch(millis -> millis < 1100);
+  }
+
+  @Test
+  void waitsThatGrowWithTheEventsAreBoundedToo() {
+    for (int epoch = 0; epoch < 30; epoch++) {
+      int events = eventsPerLane();
+      seal(events, events / 1000, events / 10);
+      worker.trail(60_000);
+    }
+    assertThat(epochMillis.subList(Price.EPOCHS, 30)).allMatch(millis -> millis <= 3000);
+  }
+
+  /** Offers a lane 20 events a millisecond for five minutes. Budgets come three epochs late. */
+  private long lagMillisAfterLoad(
+      long busyMillis, long waitMillis, int eventsPerMilli, boolean bystanders) {
+    long waiting = 0;
+    Deque<Integer> budgets = new ArrayDeque<>(List.of(0, 0, 0));
+    while (worker.nowNanos < Duration.ofMinutes(5).toNanos()) {
+      budgets.add(eventsPerLane());
+      int events = (int) Math.min(waiting, budgets.remove());
+      worker.steering.bystanders(bystanders, worker.nowNanos);
+      seal(events, busyMillis + events / eventsPerMilli, waitMillis);
+      waiting += 20 * epochMillis.getLast() - events;
+      worker.trail(waiting / 20);
+    }
+    return waiting / 20;
+  }
+
+  private void seal(int events, long busyMillis, long waitMillis) {
+    epochMillis.add(busyMillis + waitMillis);
+    ReadingEffort effort = new ReadingEffort(1, events, 0, 0);
+    var _ =
+        worker.seal(ModelWorker.PLAIN, effort, Map.of(), busyMillis * MILLI, waitMillis * MILLI);
+  }
+
+  private int eventsPerLane() {
+    return worker.steering.eventsPerLane(worker.allocate(), ModelWorker.ROOMY, List.of());
+  }
+
+  /** Each takes so much of its room in bytes. */
+  private Duration lengthAfterEpochsOfRoom(double share) {
+    for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
+      ReadingEffort effort = new ReadingEffort(1, 50_000, 0, share);
+      long busyNanos = (share == 1 ? 50 : 250) * MILLI;
+      var _ = worker.seal(ModelWorker.PLAIN, effort, Map.of(), busyNanos, 0);
+      worker.trail(60_000);
+    }
+    return worker.allocate().length();
+  }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.simulation;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNetwork.Envelope;
+import io.tidemark.runtime.Channel;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Events take the lanes' time, epochs wait for other things, and the leader hears of both late. */
+class SteeringTest {
+  private static final String SOURCE =
+      "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
+  private static final int PARTITIONS = 32;
+  private static final int EVENTS_PER_TICK = 3000;
+  private static final Duration TICK = ofMillis(100);
+  private static final Duration REPORTS = ofMillis(40);
+
+  /** Those of both workers. */
+  private static final int LANES = 4;
+
+  private final EventLog log = new EventLog(PARTITIONS);
+  private final Payments two =
+      new Payments(Shape.small(2).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
+  private final List<Long> lagsMillis = new ArrayList<>();
+  private long sent;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0.5, 400, 500",
+    "130, 0.2, 950, 1200",
+    "170, 0.4, 1250, 1600",
+    "330, 0.2, 2200, 3200"
+  })
+  void epochsThatWaitStillTakeInTheLoad(long hopMillis, double load, long median, long worst) {
+    start(load);
+    delayRows(() -> hopMillis);
+    sendFor(30);
+    assertLags(median, worst);
+  }
+
+  @Test
+  void epochsThatStallNowAndThenCostNoMoreThanTheStalls() {
+    start(0.4);
+    delayRows(() -> Math.max(0, 600 - two.simulation.now().toMillis() % 1100));
+    sendFor(30);
+    assertLags(400, 1000);
+  }
+
+  @Test
+  void aBacklogTakesAboutTheLanesTime() {
+    start(0.3);
+    resumeAfter(20);
+    sendFor(11);
+    // The lanes need 8.6 s.
+    assertThat(lagsMillis.stream().takeWhile(lag -> lag > 500)).hasSizeLessThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"background, 0", "normal, 1"})
+  void onlyTheHighestPriorityCountsAsBehind(String priority, String behind) {
+    start(0.5);
+    two.runAndWait(SOURCE.formatted("calm"));
+    two.runAndWait("CREATE MATERIALIZED VIEW few AS SELECT count(*) FROM calm");
+    two.runAndWait("ALTER MATERIALIZED VIEW total SET (priority = '%s')".formatted(priority));
+    resumeAfter(5);
+    sendFor(3);
+    assertThat(lagsMillis.getLast()).isGreaterThan(2000);
+    assertThat(two.query("SELECT value FROM tidemark.decisions WHERE name = 'behind'"))
+        .containsExactly(behind);
+  }
+
+  private void resumeAfter(int seconds) {
+    two.runAndWait("ALTER SOURCE s PAUSE");
+    for (int tick = 0; tick < 10 * seconds; tick++) {
+      send();
+      two.simulation.runFor(TICK);
+    }
+    var _ = two.session(0).define("ALTER SOURCE s RESUME");
+  }
+
+  private void start(double load) {
+    Duration price =
+        TICK.multipliedBy((long) (1000 * load * LANES)).dividedBy(1000L * EVENTS_PER_TICK);
+    log.fillPolls();
+    log.decodeBy(() -> two.simulation.spend(price));
+    delayRows(() -> 0);
+    two.runAndWait(SOURCE.formatted("s"));
+    two.runAndWait(
+        """
+        CREATE MATERIALIZED VIEW total AS SELECT coalesce(sum(n), 0) FROM (
+          SELECT payee, sum(n) n FROM (SELECT payer, payee, count(*) n FROM s GROUP BY 1, 2) a
+          GROUP BY 1) b
+        """);
+    sendFor(3);
+    lagsMillis.clear();
+  }
+
+  private void delayRows(LongSupplier millis) {
+    two.simulation.network().delay(message -> delayOf(message, millis));
+  }
+
+  private static Duration delayOf(Envelope message, LongSupplier rowMillis) {
+    if (message.channel() == Channel.DATA && !message.from().equals(message.to())) {
+      return ofMillis(rowMillis.getAsLong());
+    }
+    return message.channel() == Channel.COORDINATOR ? REPORTS : Duration.ZERO;
+  }
+
+  private void send() {
+    for (int i = 0; i < EVENTS_PER_TICK; i++, sent++) {
+      log.append((int) (sent % PARTITIONS), sent % 7, sent % 11, 1);
+    }
+  }
+
+  private void sendFor(int seconds) {
+    for (int tick = 0; tick < 10 * seconds; tick++) {
+      send();
+      long due = sent;
+      var _ =
+          two.session(0)
+              .latest()
+              .thenCompose(epoch -> two.session(0).query("TABLE total", epoch))
+              .thenApply(rows -> due - Long.parseLong(rows.getFirst()))
+              .thenAccept(left -> lagsMillis.add(left * TICK.toMillis() / EVENTS_PER_TICK));
+      two.simulation.runFor(TICK);
+    }
+  }
+
+  private void assertLags(long medianMillis, long worstMillis) {
+    List<Long> sorted = lagsMillis.stream().sorted().toList();
+    assertThat(sorted).hasSizeGreaterThan(290);
+    assertThat(sorted.get(sorted.size() / 2)).isLessThanOrEqualTo(medianMillis);
+    assertThat(sorted.getLast()).isLessThanOrEqualTo(worstMillis);
+  }
+}
