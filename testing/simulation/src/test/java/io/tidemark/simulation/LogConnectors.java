@@ -103,6 +103,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     @Override
     public void unassign(int partition) {
       positions.remove(partition);
+      limits.remove(partition);
     }
 
     @Override
