@@ -68,6 +68,9 @@ final class CostReview {
     costly.countWorkers(sealed.results.size());
     Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
+    if (!found.isEmpty()) {
+      pacing.relieved();
+    }
     paced.observe(catalog, sealed.results, epoch);
   }
 

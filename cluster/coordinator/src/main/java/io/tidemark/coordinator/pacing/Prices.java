@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.pacing;
 
+import java.util.Set;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -63,9 +64,10 @@ final class Prices {
       EpochPlan plan,
       Catalog catalog,
       CommittedEpoch latest,
+      Set<RelationId> paced,
       List<EpochResult> results,
       long workNanos) {
-    Bill bill = new Bill(plan, catalog, latest);
+    Bill bill = new Bill(plan, catalog, latest, paced);
     results.forEach(bill::add);
     keep(sealed, new Sealed(workNanos, bill.busyNanos, bill.share, bill.events, bill.views));
     lanes = results.stream().mapToInt(result -> result.effort().lanes()).reduce(1, Math::max);
@@ -111,6 +113,12 @@ final class Prices {
   /** Keeps only what the last events have cost, since the next may meet other views. */
   void doubtEvents() {
     events = lastEvents;
+  }
+
+  /** Starts afresh, since most of what events have cost is no longer charged to them. */
+  void forgetEvents() {
+    events = GUESS;
+    elapsed = GUESS;
   }
 
   Measures.Times times() {
@@ -165,6 +173,7 @@ final class Prices {
   private static final class Bill {
     final Catalog catalog;
     final CommittedEpoch latest;
+    final Set<RelationId> paced;
     final Map<RelationId, Boolean> storing;
 
     /** By build, the budgets of its replays. Those that read at all mostly use them up. */
@@ -182,7 +191,8 @@ final class Prices {
     double busyNanos;
     double share;
 
-    Bill(EpochPlan plan, Catalog catalog, CommittedEpoch latest) {
+    Bill(EpochPlan plan, Catalog catalog, CommittedEpoch latest, Set<RelationId> paced) {
+      this.paced = paced;
       this.catalog = catalog;
       this.latest = latest;
       storing = plan.caution().storing();
@@ -259,7 +269,7 @@ final class Prices {
 
     /** Returns whether a view would have taken less time if the epoch had had fewer events. */
     private boolean followsEvents(RelationId view) {
-      return !storing.getOrDefault(view, false)
+      return !storing.getOrDefault(view, paced.contains(view))
           && !latest.hasWorkLeft(view)
           && catalog.inputs().rootsOf(view).stream()
               .anyMatch(root -> catalog.get(root) instanceof Relation.Source);

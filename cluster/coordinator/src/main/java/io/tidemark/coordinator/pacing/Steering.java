@@ -120,6 +120,11 @@ public final class Steering {
     prices.doubtEvents();
   }
 
+  /** Notes that a costly view is paced from now on. */
+  public void relieved() {
+    prices.forgetEvents();
+  }
+
   /** Takes note of whether some views have no part in the heaviest load. That holds for a while. */
   public void bystanders(boolean exist, long nowNanos) {
     if (exist) {
@@ -140,7 +145,7 @@ public final class Steering {
     // The wait behind an earlier epoch says nothing about this one.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
-    prices.sealed(plan, catalog, latest, results, workNanos);
+    prices.sealed(plan, catalog, latest, paced.views(), results, workNanos);
     observeBytes(results, plan);
     return workNanos;
   }

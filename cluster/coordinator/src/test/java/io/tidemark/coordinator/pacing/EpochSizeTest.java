@@ -49,6 +49,14 @@ class EpochSizeTest {
   }
 
   @Test
+  void eventsAreNotHeldToThePriceOfAViewThatIsNowPaced() {
+    seal(1000, 800, 0);
+    assertThat(eventsPerLane()).isEqualTo(500);
+    worker.steering.relieved();
+    assertThat(eventsPerLane()).isEqualTo(100_000);
+  }
+
+  @Test
   void oneStallIsSoonForgotten() {
     seal(20_000, 3000, 0);
     for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
