@@ -24,21 +24,21 @@ class SteeringTest {
   private static final Duration TICK = ofMillis(100);
   private static final Duration REPORTS = ofMillis(40);
 
-  /** Those of both workers. */
-  private static final int LANES = 4;
+  /** Those of all three workers, whose links are all equally slow, so that none is left out. */
+  private static final int LANES = 6;
 
   private final EventLog log = new EventLog(PARTITIONS);
-  private final Payments two =
-      new Payments(Shape.small(2).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
+  private final Payments three =
+      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
   private final List<Long> lagsMillis = new ArrayList<>();
   private long sent;
 
   @ParameterizedTest
   @CsvSource({
     "0, 0.5, 400, 500",
-    "130, 0.2, 950, 1200",
-    "170, 0.4, 1250, 1600",
-    "330, 0.2, 2200, 3200"
+    "130, 0.2, 1000, 1400",
+    "170, 0.4, 1300, 1900",
+    "330, 0.2, 2300, 3300"
   })
   void epochsThatWaitStillTakeInTheLoad(long hopMillis, double load, long median, long worst) {
     start(load);
@@ -50,7 +50,7 @@ class SteeringTest {
   @Test
   void epochsThatStallNowAndThenCostNoMoreThanTheStalls() {
     start(0.4);
-    delayRows(() -> Math.max(0, 600 - two.simulation.now().toMillis() % 1100));
+    delayRows(() -> Math.max(0, 600 - three.simulation.now().toMillis() % 1100));
     sendFor(30);
     assertLags(400, 1000);
   }
@@ -61,40 +61,40 @@ class SteeringTest {
     resumeAfter(20);
     sendFor(11);
     // The lanes need 8.6 s.
-    assertThat(lagsMillis.stream().takeWhile(lag -> lag > 500)).hasSizeLessThan(100);
+    assertThat(lagsMillis.stream().takeWhile(lag -> lag > 500)).hasSizeLessThan(105);
   }
 
   @ParameterizedTest
   @CsvSource({"background, 0", "normal, 1"})
   void onlyTheHighestPriorityCountsAsBehind(String priority, String behind) {
     start(0.5);
-    two.runAndWait(SOURCE.formatted("calm"));
-    two.runAndWait("CREATE MATERIALIZED VIEW few AS SELECT count(*) FROM calm");
-    two.runAndWait("ALTER MATERIALIZED VIEW total SET (priority = '%s')".formatted(priority));
+    three.runAndWait(SOURCE.formatted("calm"));
+    three.runAndWait("CREATE MATERIALIZED VIEW few AS SELECT count(*) FROM calm");
+    three.runAndWait("ALTER MATERIALIZED VIEW total SET (priority = '%s')".formatted(priority));
     resumeAfter(5);
     sendFor(3);
     assertThat(lagsMillis.getLast()).isGreaterThan(2000);
-    assertThat(two.query("SELECT value FROM tidemark.decisions WHERE name = 'behind'"))
+    assertThat(three.query("SELECT value FROM tidemark.decisions WHERE name = 'behind'"))
         .containsExactly(behind);
   }
 
   private void resumeAfter(int seconds) {
-    two.runAndWait("ALTER SOURCE s PAUSE");
+    three.runAndWait("ALTER SOURCE s PAUSE");
     for (int tick = 0; tick < 10 * seconds; tick++) {
       send();
-      two.simulation.runFor(TICK);
+      three.simulation.runFor(TICK);
     }
-    var _ = two.session(0).define("ALTER SOURCE s RESUME");
+    var _ = three.session(0).define("ALTER SOURCE s RESUME");
   }
 
   private void start(double load) {
     Duration price =
         TICK.multipliedBy((long) (1000 * load * LANES)).dividedBy(1000L * EVENTS_PER_TICK);
     log.fillPolls();
-    log.decodeBy(() -> two.simulation.spend(price));
+    log.decodeBy(() -> three.simulation.spend(price));
     delayRows(() -> 0);
-    two.runAndWait(SOURCE.formatted("s"));
-    two.runAndWait(
+    three.runAndWait(SOURCE.formatted("s"));
+    three.runAndWait(
         """
         CREATE MATERIALIZED VIEW total AS SELECT coalesce(sum(n), 0) FROM (
           SELECT payee, sum(n) n FROM (SELECT payer, payee, count(*) n FROM s GROUP BY 1, 2) a
@@ -105,7 +105,7 @@ class SteeringTest {
   }
 
   private void delayRows(LongSupplier millis) {
-    two.simulation.network().delay(message -> delayOf(message, millis));
+    three.simulation.network().delay(message -> delayOf(message, millis));
   }
 
   private static Duration delayOf(Envelope message, LongSupplier rowMillis) {
@@ -126,12 +126,12 @@ class SteeringTest {
       send();
       long due = sent;
       var _ =
-          two.session(0)
+          three.session(0)
               .latest()
-              .thenCompose(epoch -> two.session(0).query("TABLE total", epoch))
+              .thenCompose(epoch -> three.session(0).query("TABLE total", epoch))
               .thenApply(rows -> due - Long.parseLong(rows.getFirst()))
               .thenAccept(left -> lagsMillis.add(left * TICK.toMillis() / EVENTS_PER_TICK));
-      two.simulation.runFor(TICK);
+      three.simulation.runFor(TICK);
     }
   }
 
