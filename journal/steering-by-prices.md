@@ -14,25 +14,47 @@ So a slow link cut the budget of events to its floor, and [a second loop](bugs/R
 
 ## In the simulation
 
-A simulated task can now take time. In `SteeringTest` two workers take 30,000 events a second through three exchanges, and the leader gets all reports 40 ms late. The figures are the median and the worst lag in seconds, over 30 s.
+A simulated task can now take time. In `SteeringTest` three workers take 30,000 events a second through three exchanges, and the leader gets all reports 40 ms late. The figures are the median and the worst lag in seconds, over 30 s.
 
 | Case | Before | By prices |
 | --- | --- | --- |
-| No waits; 50% load | 0.3, 0.5 | 0.3, 0.4 |
-| Rows take 130 ms for each hop; 20% | 1.0, 1.2 | 0.9, 1.1 |
-| 170 ms; 40% | 1.3, 1.5 | 1.1, 1.5 |
-| 330 ms; 20% | **8.7, 12.8** | **2.0, 2.7** |
+| No waits; 50% load | 0.3, 0.4 | 0.3, 0.4 |
+| Rows take 130 ms for each hop; 20% | 1.0, 1.2 | 0.9, 1.2 |
+| 170 ms; 40% | 1.3, 1.6 | 1.2, 1.6 |
+| 330 ms; 20% | **5.8, 9.2** | **2.0, 2.8** |
 | Rows stand still for 600 ms in each 1,100; 40% | 0.3, 0.8 | 0.3, 0.9 |
-| Seconds to drain 20 s of backlog, for which the lanes need 8.6 | 9.3 | 8.9 |
+| Seconds to drain 20 s of backlog, for which the lanes need 8.6 | 9.4 | 9.6 |
 
-MORE
+With two workers the backlog took 9.3 s before and 8.9 s by prices. No real backlog has been timed.
+
+## On real processes
+
+The main job ran in turn on 32 AMD EPYC CPUs, **before the first two corrections below**, and not since. Every answer was right. In the first pair the host withheld CPU time, 34 and 15 s.
+
+    bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000 --warmup 40 --seconds 20 --samples 0 --kafka-dir /dev/shm
+
+| | Before | By prices |
+| --- | --- | --- |
+| Freshness p50, ms | 14,143, 132, 136 | 175, 135, 139 |
+| Its p99 | 18,175, 259, 266 | 3,329, 275, 309 |
+| CPU seconds per million events | 2.84, 2.20, 2.28 | 2.16, 2.27, 2.28 |
+
+The known issues' scripts ran on three busy CPUs. These are the worst ages in seconds, and too few runs to close any of them.
+
+| Script | Before | By prices |
+| --- | --- | --- |
+| B36, a costly view | 2.0, 1.6 | 1.7, 1.7 |
+| R40, beside a window | 1.2 | 1.4 |
+| H41, 450 new sources | 3.4 | 2.3 |
+| H43, 40 small workers | 3.1 | 2.4 |
 
 ## What failed, and wrong guesses
 
-- **Never closing an epoch before the last has sealed.** A model had favoured that. In the main job one slow epoch then made the next one larger, and the p99 was 16 and 43 ms worse. A simulated backlog drained in 9.9 s, since lanes idled.
+- **Never closing an epoch before the last has sealed.** A model had favoured that. In the main job one slow epoch then made the next one larger, and the p99 was 16 and 43 ms worse. With two workers the simulated backlog took 9.9 s, since lanes idled.
   One epoch may now queue while epochs are mostly quick, or far behind.
 - **Starting a new leader at the floor.** Each step of the ramp takes two epochs, and cold ones are slow. The main job was fresh after 8 to 9 s, not 6 to 7. A leader now starts from a guess of 100,000 events.
 - **A floor of 2,000 events.** At 0.8 ms for each, those alone caused [B36](bugs/B36-costly-view-is-noticed-late.md)'s rollback. The floor is 250 unless the sources are far behind.
+- **Keeping the events' price once a costly view is paced.** The backlog that the view had left was then read at its price, and B36's script gave 3.3 s. The price now starts afresh, and only an overdue epoch is rolled back.
 - **Trusting a price for four times its rows.** When epochs grew tenfold at once, the lag peaked at 3.8 s, against 2.9 s at eight times.
 - **Twice the fixed time for events, always.** Not built. Time that grows with the rows but is not the lanes', as on a narrow link, counts as fixed, and would feed itself. Even so no epoch is sized for over 3 s in all.
 - **Averaging over all epochs.** Not built. A trickle shows mostly fixed costs, so it would wipe out what the last batch has shown. It counts only if it proves rows cheaper, or after the views have changed.

@@ -24,7 +24,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class Prices {
   /** A new leader takes over a load that it has not measured, and must not begin with a trickle. */
-  private static final Price GUESS = Price.UNKNOWN.after(100_000, Allocation.AIM_NANOS);
+  private static final Price GUESS = Price.UNKNOWN.after(100_000, (double) Allocation.AIM_NANOS);
 
   private final Queue<Sealed> sealed = new ArrayDeque<>();
   private final Queue<Long> commitNanos = new ArrayDeque<>();
@@ -77,7 +77,7 @@ final class Prices {
                 ? Price.UNKNOWN
                 : events);
     lastEvents = bill.events.rows > 0 ? bill.events.after(Price.UNKNOWN) : lastEvents;
-    elapsed = elapsed.after(bill.events.rows, workNanos);
+    elapsed = elapsed.after(bill.events.rows, (double) workNanos);
     views = after(views, bill.views);
     builds = after(builds, bill.builds);
     buildsCpu = after(buildsCpu, bill.buildsCpu);
