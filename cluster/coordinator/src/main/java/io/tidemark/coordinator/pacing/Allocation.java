@@ -41,13 +41,13 @@ public record Allocation(
     int loadShards,
     boolean yields) {
   /** How long a lane may usually take over an epoch's events. */
-  static final long AIM_NANOS = MILLISECONDS.toNanos(400);
+  static final double AIM_NANOS = (double) MILLISECONDS.toNanos(400);
 
   /** That time while it would delay views that have no part in those events. */
-  private static final long BYSTANDERS_AIM_NANOS = MILLISECONDS.toNanos(250);
+  private static final double BYSTANDERS_AIM_NANOS = (double) MILLISECONDS.toNanos(250);
 
   /** Whatever else takes an epoch's time, events stop well before it would be given up. */
-  private static final long LONGEST_NANOS = PlacementLimits.WORK_PATIENCE.toNanos() / 2;
+  private static final double LONGEST_NANOS = (double) PlacementLimits.WORK_PATIENCE.toNanos() / 2;
 
   /** Work that can wait always gets one part in so many of an epoch, and leaves one free. */
   private static final int PARTS = 4;
@@ -61,7 +61,7 @@ public record Allocation(
   static Allocation of(Measures now) {
     Timings timings = now.timings();
     Times times = now.times();
-    double fixed = Math.min(times.fixedNanos(), LONGEST_NANOS / 3.0);
+    double fixed = Math.min(times.fixedNanos(), LONGEST_NANOS / 3);
     // Once freshness is lost, long epochs pay: they write fewer rows for each event, and wait less.
     double affordable =
         now.hasBystanders() || !timings.isBehind(now.lagMillis())
@@ -81,12 +81,12 @@ public record Allocation(
     long deadline = timings.overhead().toNanos() + (long) Math.max(AIM_NANOS, aim);
 
     // Replicas catch up in the last part of a commit's time, which the next epoch can overlap.
-    double unqueued = Math.min(allButAPart(times.commitNanos()), longestNanos(now, deadline));
+    double unqueued = Math.min(allButAPart(times.commitNanos()), (double) longestNanos(now, deadline));
     // An epoch that is full takes in nothing more, so keeping it open would lower the rate.
     double filling =
         Math.min(Math.min(AIM_NANOS, events * now.events().nanosPerRow()), times.fullNanos());
     double length =
-        Math.max(timings.epoch().toNanos(), Math.max(unqueued, Math.min(affordable, filling)));
+        Math.max((double) timings.epoch().toNanos(), Math.max(unqueued, Math.min(affordable, filling)));
 
     double least = times.workNanos() / PARTS;
     Map<RelationId, Double> shares =

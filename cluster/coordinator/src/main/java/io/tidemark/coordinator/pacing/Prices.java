@@ -24,7 +24,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class Prices {
   /** A new leader takes over a load that it has not measured, and must not begin with a trickle. */
-  private static final Price GUESS = Price.UNKNOWN.after(100_000, (double) Allocation.AIM_NANOS);
+  private static final Price GUESS = Price.UNKNOWN.after(100_000, Allocation.AIM_NANOS);
 
   private final Queue<Sealed> sealed = new ArrayDeque<>();
   private final Queue<Long> commitNanos = new ArrayDeque<>();
