@@ -126,7 +126,8 @@ class SteeringTest {
       send();
       long due = sent;
       var _ =
-          three.session(0)
+          three
+              .session(0)
               .latest()
               .thenCompose(epoch -> three.session(0).query("TABLE total", epoch))
               .thenApply(rows -> due - Long.parseLong(rows.getFirst()))

@@ -2,10 +2,8 @@ package io.tidemark.coordinator.pacing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.tidemark.coordinator.pacing.Measures.Kind;
 import io.tidemark.coordinator.pacing.Measures.Claim;
+import io.tidemark.coordinator.pacing.Measures.Kind;
 import io.tidemark.coordinator.pacing.Measures.Times;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.protocol.Timings;
@@ -13,8 +11,10 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * How an epoch's time is spent. It follows from {@link Measures} alone, and never from the last
@@ -81,12 +81,14 @@ public record Allocation(
     long deadline = timings.overhead().toNanos() + (long) Math.max(AIM_NANOS, aim);
 
     // Replicas catch up in the last part of a commit's time, which the next epoch can overlap.
-    double unqueued = Math.min(allButAPart(times.commitNanos()), (double) longestNanos(now, deadline));
+    double unqueued =
+        Math.min(allButAPart(times.commitNanos()), (double) longestNanos(now, deadline));
     // An epoch that is full takes in nothing more, so keeping it open would lower the rate.
     double filling =
         Math.min(Math.min(AIM_NANOS, events * now.events().nanosPerRow()), times.fullNanos());
     double length =
-        Math.max((double) timings.epoch().toNanos(), Math.max(unqueued, Math.min(affordable, filling)));
+        Math.max(
+            (double) timings.epoch().toNanos(), Math.max(unqueued, Math.min(affordable, filling)));
 
     double least = times.workNanos() / PARTS;
     Map<RelationId, Double> shares =
@@ -130,7 +132,8 @@ public record Allocation(
     if (!claim.isBuild()) {
       return claim.price().rowsIn(nanos);
     }
-    int least = claim.kind() == Kind.CHEAP_BUILD ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS;
+    int least =
+        claim.kind() == Kind.CHEAP_BUILD ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS;
     return yields
         ? 0
         : Math.clamp(claim.price().trustedRowsIn(nanos), least, PlacementLimits.MOST_LANE_EVENTS);

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.pacing;
 
-import java.util.Set;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.pacing;
 
-import io.tidemark.coordinator.pacing.Measures.Kind;
 import io.tidemark.coordinator.pacing.Measures.Claim;
+import io.tidemark.coordinator.pacing.Measures.Kind;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Build;
@@ -61,7 +61,12 @@ public final class Steering {
     }
     for (Build build : catalog.builds()) {
       claims.add(
-          new Claim(build.id(), kindOf(build, catalog), 1, Double.POSITIVE_INFINITY, prices.ofBuild(build.id())));
+          new Claim(
+              build.id(),
+              kindOf(build, catalog),
+              1,
+              Double.POSITIVE_INFINITY,
+              prices.ofBuild(build.id())));
     }
     return Allocation.of(
         new Measures(

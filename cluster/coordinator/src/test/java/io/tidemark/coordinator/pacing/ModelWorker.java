@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.pacing;
 
-import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
