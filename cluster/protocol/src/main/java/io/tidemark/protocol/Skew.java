@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
@@ -81,7 +82,7 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
    * Returns those ahead that a view ties this source to. A pause is exempt, as it was asked for.
    */
   public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
-    return catalog.inputs().tiedIn(view.id(), source).stream()
+    return Ties.in(view.id(), source, catalog).stream()
         .filter(ahead::containsKey)
         .filter(_ -> !(catalog.get(source) instanceof Relation.Source own && own.paused()));
   }

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.pacing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.types.RelationId;
@@ -105,7 +106,7 @@ final class SourceAlignment {
       SortedSet<RelationId> free = new TreeSet<>();
       for (RelationId view : views) {
         List<RelationId> sources = new ArrayList<>(rootsOf(view));
-        if (catalog.inputs().allowsSkew(view)) {
+        if (Ties.areWaivedIn(view, catalog)) {
           sources.removeAll(kept);
         }
         if (group.containsAll(sources) && Collections.disjoint(sources, kept)) {
@@ -162,7 +163,7 @@ final class SourceAlignment {
       while (!found.isEmpty()) {
         RelationId source = found.remove();
         ties.stream()
-            .flatMap(view -> catalog.inputs().tiedIn(view, source).stream())
+            .flatMap(view -> Ties.in(view, source, catalog).stream())
             .filter(other -> standings.containsKey(other) && sources.add(other))
             .forEach(found::add);
       }

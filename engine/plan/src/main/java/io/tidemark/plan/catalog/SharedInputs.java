@@ -25,7 +25,6 @@ public final class SharedInputs {
   /** For each view, the roots of each of its inputs. */
   private final Map<RelationId, List<Set<RelationId>>> sides = new HashMap<>();
 
-  private final Set<RelationId> allowingSkew = new HashSet<>();
 
   SharedInputs(List<Relation> relations) {
     Map<RelationId, RelationId> streams = new HashMap<>();
@@ -45,9 +44,6 @@ public final class SharedInputs {
           own.addAll(ofInputs.getLast());
         }
         sides.put(view.id(), ofInputs);
-        if (ViewOptions.allowSkew(view.options())) {
-          allowingSkew.add(view.id());
-        }
         upstream.put(view.id(), all);
         roots.put(view.id(), own);
         if (!view.building()) {
@@ -75,18 +71,6 @@ public final class SharedInputs {
     all.stream().filter(side -> carriers > (side.contains(root) ? 1 : 0)).forEach(partners::addAll);
     partners.remove(root);
     return partners;
-  }
-
-  /**
-   * Returns those of them with which it must be in step for the view to be read. So an index, a
-   * sink or a filter over a view goes by that view's option.
-   */
-  public SortedSet<RelationId> tiedIn(RelationId view, RelationId root) {
-    return allowsSkew(view) ? Collections.emptySortedSet() : partnersIn(view, root);
-  }
-
-  public boolean allowsSkew(RelationId view) {
-    return allowingSkew.contains(view);
   }
 
   /** Returns whether a view is some relation, or lies over it. */
