@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.types.RelationId;

@@ -2,8 +2,8 @@ package io.tidemark.coordinator.pacing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Ties;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;

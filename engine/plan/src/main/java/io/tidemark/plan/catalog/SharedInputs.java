@@ -25,7 +25,6 @@ public final class SharedInputs {
   /** For each view, the roots of each of its inputs. */
   private final Map<RelationId, List<Set<RelationId>>> sides = new HashMap<>();
 
-
   SharedInputs(List<Relation> relations) {
     Map<RelationId, RelationId> streams = new HashMap<>();
     for (Relation relation : relations) {
