@@ -8,8 +8,10 @@ import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.plan.catalog.Relation;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares extremes that keep no set of values with those that do. */
 class LastingExtremesTest {
@@ -82,6 +84,65 @@ class LastingExtremesTest {
               .toArray(String[]::new));
       assertThat(engine.catchUp().read("v")).isEqualTo(engine.read("with_sets"));
     }
+  }
+
+  /** A month before 30 March 01:00 is earlier than one before 29 March 23:00. */
+  @Test
+  void aNewRowCanPushOthersOutOfARangeOfMonths() {
+    Engine engine =
+        new Engine(3, 1)
+            .create(Sql.source("e", "k int, q int, at timestamp"))
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT k, max(hi) FROM (
+                  SELECT k, max(q) OVER (ORDER BY at RANGE interval '1 month' PRECEDING) hi FROM e
+                ) frames GROUP BY k
+                """);
+
+    engine.insert("e", "1,9,2027-02-28 12:00", "2,1,2027-03-30 01:00").commit();
+    assertThat(engine.read("v")).containsExactly("1,9", "2,9");
+    engine.insert("e", "3,2,2027-03-29 23:00").commit();
+    assertThat(engine.read("v")).containsExactly("1,9", "2,2", "3,2");
+  }
+
+  @Test
+  void aFramesMaximumCanChangeToAnEqualValue() {
+    Engine engine =
+        new Engine(3, 1)
+            .create(Sql.source("e", "k int, q numeric, at int"))
+            .create(
+                """
+                CREATE MATERIALIZED VIEW v AS SELECT k, max(hi) FROM (
+                  SELECT k, max(q) OVER (ORDER BY at) hi FROM e
+                ) frames GROUP BY k
+                """);
+
+    engine.insert("e", "1,5.0,1", "2,0,3").commit();
+    engine.insert("e", "3,5.00,2").commit();
+    assertThat(engine.read("v")).containsExactly("1,5.0", "2,5.00", "3,5.00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, max(n) most FROM (SELECT k, count(*) n FROM other GROUP BY k, q) c GROUP BY k",
+        "SELECT k, max(q) most FROM other WHERE at > now() - interval '1 day' GROUP BY k",
+        "SELECT k, max(q) most FROM t GROUP BY k"
+      })
+  void aReplacementThatLeavesAnInputOutKeepsTheOthersState(String right) {
+    String left = "MATERIALIZED VIEW v AS SELECT k, top FROM (SELECT k, max(q) top FROM e GROUP BY k) l";
+    Engine engine =
+        new Engine(3, 1)
+            .create(Sql.source("e", "k int, q int"))
+            .create(Sql.source("other", "k int, q int, at timestamptz"))
+            .create("CREATE TABLE t (k int PRIMARY KEY, q int)")
+            .create("CREATE " + left.replace("k, top", "k, top, most") + " LEFT JOIN (" + right + ") r USING (k)");
+    engine.insert("e", "1,5", "2,3").insert("other", "1,1,2100-01-01").insert("t", "1,1").commit();
+
+    engine.replace("CREATE OR REPLACE " + left).publish();
+
+    assertThat(((Relation.View) engine.relation("v")).inheritance()).isNotNull();
+    assertThat(engine.insert("e", "1,4", "2,7").commit().read("v")).containsExactly("1,5", "2,7");
   }
 
   private static OperatorNode.Grouping lastGroupingOf(Engine engine) {

@@ -9,6 +9,7 @@ import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,7 +117,7 @@ record Trends(List<OperatorNode> nodes) {
         && windowing.window().calls().stream()
             .noneMatch(call -> call.function() == WindowCall.Function.SUM)) {
       List<Trend> columns = new ArrayList<>(fixed(windowing.input().types()));
-      windowing.window().calls().forEach(call -> columns.add(of(call)));
+      windowing.window().calls().forEach(call -> columns.add(of(call, windowing.limitsRise())));
       return Optional.of(columns);
     }
     return Optional.empty();
@@ -129,17 +130,25 @@ record Trends(List<OperatorNode> nodes) {
     };
   }
 
-  /** New rows only join a frame, unless they can push others out of a number of rows. */
-  private static Trend of(WindowCall call) {
-    WindowCall.Frame frame = call.frame();
-    boolean onlyGrows =
-        frame.unit() == WindowCall.Unit.RANGE
-            || (frame.start().values().isEmpty() && frame.end().values().isEmpty());
+  /** A frame's extreme may turn into an equal value that shows differently, as 1.0 into 1.00. */
+  private static Trend of(WindowCall call, boolean limitsRise) {
+    if (!onlyGrows(call.frame(), limitsRise) || !KeyCodec.isLossless(call.type())) {
+      return Trend.UNKNOWN;
+    }
     return switch (call.function()) {
-      case COUNT, MAX -> onlyGrows ? Trend.RISES : Trend.UNKNOWN;
-      case MIN -> onlyGrows ? Trend.FALLS : Trend.UNKNOWN;
+      case COUNT, MAX -> Trend.RISES;
+      case MIN -> Trend.FALLS;
       default -> Trend.UNKNOWN;
     };
+  }
+
+  /**
+   * A new row can push others out of a number of rows. It can also push them out of a range whose
+   * limits may fall, as those of months do, since no frame starts before an earlier row's.
+   */
+  private static boolean onlyGrows(WindowCall.Frame frame, boolean limitsRise) {
+    return (frame.unit() == WindowCall.Unit.RANGE && limitsRise)
+        || (frame.start().values().isEmpty() && frame.end().values().isEmpty());
   }
 
   /** A row that has passed must go on passing, and no revision of it may fail. */

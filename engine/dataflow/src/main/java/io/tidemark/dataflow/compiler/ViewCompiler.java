@@ -437,7 +437,12 @@ public final class ViewCompiler {
         AggregateSpec.of(aggregate, input.traits().retractable())
             .hashingExtremes(uses(Optimization.HASHED_EXTREMES));
     if (uses(Optimization.LASTING_EXTREMES)) {
-      spec = spec.withLastingExtremes(new Trends(nodes).lastingExtremes(spec, rows));
+      // Kept groups stay in their form, although the inputs that decided it may be severed now.
+      spec =
+          spec.withLastingExtremes(
+              others.keptBy(view, nodes.size()) instanceof OperatorNode.Grouping kept
+                  ? kept.spec().lastingExtremes()
+                  : new Trends(nodes).lastingExtremes(spec, rows));
     }
     TableId table = newTable(false);
     tables.setAside(nodes.size(), spec.sideTableCount());

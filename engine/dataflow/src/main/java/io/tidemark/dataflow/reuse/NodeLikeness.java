@@ -120,7 +120,9 @@ record NodeLikeness(
       case Edge edge -> edgesAlike(edge, (Edge) old);
       case OperatorNode _ -> componentsAlike((Record) fresh, old, strictly);
       case Rel _ -> componentsAlike((Record) fresh, old, true);
-      case AggregateSpec _ -> fresh.equals(old);
+      // An aggregate takes over its lasting extremes once it is kept.
+      case AggregateSpec spec when !strictly ->
+          spec.withLastingExtremes(((AggregateSpec) old).lastingExtremes()).equals(old);
       default -> !strictly || fresh.equals(old);
     };
   }
