@@ -130,13 +130,19 @@ class LastingExtremesTest {
         "SELECT k, max(q) most FROM t GROUP BY k"
       })
   void aReplacementThatLeavesAnInputOutKeepsTheOthersState(String right) {
-    String left = "MATERIALIZED VIEW v AS SELECT k, top FROM (SELECT k, max(q) top FROM e GROUP BY k) l";
+    String left =
+        "MATERIALIZED VIEW v AS SELECT k, top FROM (SELECT k, max(q) top FROM e GROUP BY k) l";
     Engine engine =
         new Engine(3, 1)
             .create(Sql.source("e", "k int, q int"))
             .create(Sql.source("other", "k int, q int, at timestamptz"))
             .create("CREATE TABLE t (k int PRIMARY KEY, q int)")
-            .create("CREATE " + left.replace("k, top", "k, top, most") + " LEFT JOIN (" + right + ") r USING (k)");
+            .create(
+                "CREATE "
+                    + left.replace("k, top", "k, top, most")
+                    + " LEFT JOIN ("
+                    + right
+                    + ") r USING (k)");
     engine.insert("e", "1,5", "2,3").insert("other", "1,1,2100-01-01").insert("t", "1,1").commit();
 
     engine.replace("CREATE OR REPLACE " + left).publish();

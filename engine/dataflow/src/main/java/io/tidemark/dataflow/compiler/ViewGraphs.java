@@ -13,8 +13,8 @@ import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
@@ -146,7 +146,8 @@ public final class ViewGraphs {
   /** Returns the node of the replaced view whose state a new version's node keeps, if any. */
   @Nullable OperatorNode keptBy(Relation.View view, int node) {
     KeptState state = view.inheritance();
-    return state != null && catalog.find(state.predecessor()).orElse(null) instanceof Relation.View old
+    return state != null
+            && catalog.find(state.predecessor()).orElse(null) instanceof Relation.View old
         ? state.of(node).map(kept -> physical(old).nodes().get(kept.earlierOperator())).orElse(null)
         : null;
   }
