@@ -7,6 +7,7 @@ import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.memory.Budget;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -359,6 +360,86 @@ class LoggedWindowsTest {
             "2,-infinity,-infinity",
             "2,infinity,infinity",
             "2,infinity,infinity");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ts RANGE '20 seconds' PRECEDING
+          ts RANGE BETWEEN '20 seconds' PRECEDING AND '3 seconds' PRECEDING
+          ts RANGE BETWEEN '9 seconds' PRECEDING AND '5 seconds' FOLLOWING
+          ts RANGE BETWEEN UNBOUNDED PRECEDING AND '5 seconds' PRECEDING
+          ts RANGE '-1 day 24:00:10' PRECEDING
+          ts - INTERVAL '5 seconds' RANGE '0 seconds' PRECEDING
+          ts + INTERVAL '5 seconds' RANGE '10 seconds' PRECEDING
+          """)
+  void aRangeIsTheSameInAnyZone(String order) {
+    String query = "SELECT id, count(*) OVER (PARTITION BY k ORDER BY %s) FROM a".formatted(order);
+    for (Zone zone : List.of(Zone.UTC, Zone.named("Europe/Berlin"))) {
+      Engine engine = new Engine(1, 1).create(RandomWindows.SOURCES);
+      engine.create(SKIP + query + "; CREATE MATERIALIZED VIEW open AS " + query, zone).publish();
+      for (int now = 0; now < 60; now += 10) {
+        send(engine, "a", events(20, now, 15), new ArrayList<>(), now);
+        engine.catchUp();
+      }
+      assertThat(engine.read("v")).hasSize(120).isEqualTo(engine.read("open"));
+    }
+  }
+
+  @Test
+  void oneChunkMayHaveBothInfinities() {
+    Engine engine = new Engine(1, 1).create(RandomWindows.SOURCES + SKIP + LAG);
+    engine.insert("a", "1,-infinity,0,,0,0,first,0", "3,infinity,0,,0,0,last,0");
+    engine.catchUp().shard(0).moveTo(new Budget(ROOMY));
+
+    assertThat(engine.insert("a", "2,2030-01-01 10:00Z,0,,0,0,middle,0").catchUp().read("v"))
+        .containsExactly("1,NULL", "2,first", "3,middle");
+  }
+
+  @Test
+  void aMoveThatFitsItsEpochMakesNoResultWait() {
+    windows.hasOddValues = true;
+    String query = "SELECT id, sum(m) OVER (ORDER BY ts RANGE '5 seconds' PRECEDING) FROM a";
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    int moves = 0;
+    for (int now = 0; now < 2000; now += 10) {
+      boolean hadTrees = logged.hasTrees();
+      List<Event> a = events(20, now, 5);
+      logged.process(a, List.of(), now, now);
+      trees.process(a, List.of(), now, NONE);
+      moves += hadTrees == logged.hasTrees() ? 0 : 1;
+      assertThat(logged.isBehind).isFalse();
+      assertThat(logged.output.equals(trees.output)).isTrue();
+    }
+    assertThat(moves).isGreaterThan(3);
+  }
+
+  /** A running sum keeps its NaN in a carry, and the other window in a row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UNBOUNDED", "'1 day'"})
+  void aShardStaysInTheTreesWhileTheyHaveWhatNoIndexTakes(String reach) {
+    windows.hasOddValues = true;
+    WindowShard logged =
+        new WindowShard(
+            "SELECT id, sum(m) OVER (ORDER BY ts RANGE %s PRECEDING) FROM a".formatted(reach),
+            true);
+    do {
+      logged.process(events(2000, 0, 50), List.of(), 0, NONE);
+    } while (!logged.hasTrees());
+    while (logged.isBehind) {
+      logged.process(List.of(), List.of(), 0, NONE);
+    }
+    windows.hasOddValues = false;
+    logged.readChunks = 0;
+    for (int now = 50; now < 1000; now += 10) {
+      logged.process(events(5, now, 5), List.of(), now, now);
+      assertThat(logged.hasTrees()).isTrue();
+    }
+    assertThat(logged.readChunks).isZero();
   }
 
   @Test

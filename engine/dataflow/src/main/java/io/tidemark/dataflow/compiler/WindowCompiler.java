@@ -29,7 +29,6 @@ import io.tidemark.types.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -221,30 +220,43 @@ final class WindowCompiler {
 
   /** Returns whether a limit is known to lie at the same distance from every key. */
   private boolean rises(Bound bound) {
-    return !isTimestamp(bound.values().getFirst().type()) || fixedOffsetOf(bound).isPresent();
+    return !isTimestamp(bound.values().getFirst().type()) || shiftOf(bound).isPresent();
   }
 
-  private Optional<Interval> fixedOffsetOf(Bound bound) {
-    return bound.values().getFirst() instanceof Expr.ColumnRef column
+  /** Returns how far a limit of time lies after every key, or less than zero if before. */
+  private OptionalLong microsOf(Bound bound) {
+    return formulaOf(bound.values().getFirst()) instanceof Expr.Call shift
+            && shift.arguments().getFirst().equals(formulaOf(bound.values().getLast()))
+        ? shiftOf(bound)
+        : OptionalLong.empty();
+  }
+
+  /** Outside UTC a preceding limit adds a negative interval, so its side gives no sign. */
+  private OptionalLong shiftOf(Bound bound) {
+    if (!(formulaOf(bound.values().getFirst()) instanceof Expr.Call shift
+        && shift.arguments().get(1) instanceof Expr.Literal offset
+        && ((ObjectVector) Evaluator.valueOf(offset)).values[0] instanceof Interval interval
+        && interval.months() == 0)) {
+      return OptionalLong.empty();
+    }
+    long micros =
+        LongMath.saturatedAdd(
+            LongMath.saturatedMultiply(interval.days(), Timestamps.MICROS_PER_DAY),
+            interval.micros());
+    return switch (shift.function()) {
+      case "+" -> OptionalLong.of(micros);
+      case "-" -> OptionalLong.of(LongMath.saturatedSubtract(0, micros));
+      case Zoning.ADD -> interval.days() == 0 ? OptionalLong.of(micros) : OptionalLong.empty();
+      default -> OptionalLong.empty();
+    };
+  }
+
+  private @Nullable Expr formulaOf(Expr value) {
+    return value instanceof Expr.ColumnRef column
             && window.input() instanceof Rel.Project project
             && column.index() < project.expressions().size()
-            && project.expressions().get(column.index()) instanceof Expr.Call shift
-            && shift.arguments().get(1) instanceof Expr.Literal offset
-            && ((ObjectVector) Evaluator.valueOf(offset)).values[0] instanceof Interval interval
-            && interval.months() == 0
-            && (interval.days() == 0 || !shift.function().equals(Zoning.ADD))
-        ? Optional.of(interval)
-        : Optional.empty();
-  }
-
-  /** Returns how far a limit of time lies from every key. */
-  private OptionalLong microsOf(Bound bound) {
-    return fixedOffsetOf(bound).stream()
-        .mapToLong(offset ->
-            LongMath.saturatedAdd(
-                LongMath.saturatedMultiply(offset.days(), Timestamps.MICROS_PER_DAY),
-                offset.micros()))
-        .findAny();
+        ? project.expressions().get(column.index())
+        : null;
   }
 
   private static String nameOf(WindowCall call) {

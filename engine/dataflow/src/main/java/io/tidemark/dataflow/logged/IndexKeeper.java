@@ -2,6 +2,7 @@ package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.types.BytesVector;
 
 /**
  * Gives a log its index. If their tokens differ, epochs were lost and are undone, or else a new
@@ -47,6 +48,18 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
       budget.pay((long) Long.BYTES * page.strings.size);
     }
     return true;
+  }
+
+  /** Returns whether an index could take some rows and carries. The memory is left empty. */
+  boolean couldTake(BytesVector rows, StringList carried, LeaderMemory memory) {
+    BytesVector totals = new BytesVector();
+    StringList.split(carried.data, 0, carried.used, totals);
+    WindowIndex trial = new WindowIndex(memory, shape, log);
+    try {
+      return carries.restore(trial, totals) && indexer.restore(trial, rows);
+    } finally {
+      memory.clear();
+    }
   }
 
   private boolean readSome(WindowIndex index, Chunks.Page page) {

@@ -35,7 +35,7 @@ public record LoggedPlan(List<Limits> limits) {
    * must only grow, and its order must start with a rising time that a watermark bounds.
    *
    * @param window has columns for its calls' values, and literals for their counts
-   * @param micros gives the distance of a range's limit from its row, if that is a constant
+   * @param micros gives how far a range's limit lies after its row, if that is a constant
    */
   public static Optional<LoggedPlan> of(Rel.Window window, Function<Bound, OptionalLong> micros) {
     List<Limits> limits = new ArrayList<>();
@@ -94,9 +94,8 @@ public record LoggedPlan(List<Limits> limits) {
     }
     Function<Bound, OptionalLong> distance =
         bound ->
-            isOfTime
-                ? micros.apply(bound).stream().filter(own -> own <= MAX_MICROS).findAny()
-                : countOf(bound.values().getFirst());
+            (isOfTime ? micros.apply(bound) : rowsAfter(bound))
+                .stream().filter(own -> own >= -MAX_MICROS && own <= MAX_MICROS).findAny();
     OptionalLong last = offsetOf(frame.end(), distance);
     OptionalLong first = isRunning ? last : offsetOf(frame.start(), distance);
     return first.isPresent() && last.isPresent()
@@ -108,9 +107,14 @@ public record LoggedPlan(List<Limits> limits) {
     return switch (bound.side()) {
       case UNBOUNDED_PRECEDING, UNBOUNDED_FOLLOWING -> OptionalLong.empty();
       case CURRENT_ROW -> OptionalLong.of(0);
-      case PRECEDING -> distance.apply(bound).stream().map(own -> -own).findAny();
-      case FOLLOWING -> distance.apply(bound);
+      case PRECEDING, FOLLOWING -> distance.apply(bound);
     };
+  }
+
+  private static OptionalLong rowsAfter(Bound bound) {
+    return countOf(bound.values().getFirst()).stream()
+        .map(rows -> bound.side() == WindowCall.Side.PRECEDING ? -rows : rows)
+        .findAny();
   }
 
   static OptionalLong countOf(Expr count) {

@@ -106,24 +106,31 @@ public final class LoggedWindow {
     }
     carries.clear();
     try (LeaderMemory memory = turn.state.openLeaderMemory(table)) {
-      if (log.home == Home.TREES) {
-        runTrees(input, turn);
-        moves.considerReturn(turn, memory);
-      } else if (log.home == Home.LOG) {
-        runLog(input, turn, memory);
-      } else {
-        putOff(input, 0);
+      run(input, input.size(), turn, memory);
+      // Reads are refused while input waits, so a new home takes it at once.
+      while (moves.advance(turn)) {
+        run(new Records(), input.size(), turn, memory);
       }
-      if (log.home != Home.LOG || log.isEmpty()) {
-        memory.clear();
-      }
-      moves.advance(turn);
     }
     log.close();
     return log.hasWaiting() || (log.home == Home.TREES && log.treesAreBehind);
   }
 
-  private void runTrees(Records input, Turn turn) {
+  private void run(Records input, int turnRows, Turn turn, LeaderMemory memory) {
+    if (log.home == Home.TREES) {
+      runTrees(input, turnRows, turn);
+      moves.considerReturn(turn, memory, keeper);
+    } else if (log.home == Home.LOG) {
+      runLog(input, turn, memory);
+    } else {
+      putOff(input, 0);
+    }
+    if (log.home != Home.LOG || log.isEmpty()) {
+      memory.clear();
+    }
+  }
+
+  private void runTrees(Records input, int turnRows, Turn turn) {
     if (!log.hasWaiting()) {
       moves.feedTrees(input, turn);
       return;
@@ -131,7 +138,7 @@ public final class LoggedWindow {
     putOff(input, 0);
     building.beginTurn();
     // However late the epoch is, more must leave the queue than has joined it.
-    for (long owed = 2L * input.size(); log.hasWaiting() && (owed > 0 || building.isLeft()); ) {
+    for (long owed = 2L * turnRows; log.hasWaiting() && (owed > 0 || building.isLeft()); ) {
       Records rows = log.takeWaiting(page, 0);
       moves.feedTrees(rows, turn);
       building.pay(TurnBudget.bytesOf(rows.keys));

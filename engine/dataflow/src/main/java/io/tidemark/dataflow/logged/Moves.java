@@ -57,7 +57,7 @@ record Moves(
     return ByteBuffer.allocate(Long.BYTES).putLong(chunk).array();
   }
 
-  void considerReturn(LoggedWindow.Turn turn, LeaderMemory memory) {
+  void considerReturn(LoggedWindow.Turn turn, LeaderMemory memory, IndexKeeper keeper) {
     if (log.treesAreBehind
         || log.hasWaiting()
         || Math.abs(turn.timeMicros() - log.movedMicros) < log.stayMicros) {
@@ -65,7 +65,8 @@ record Moves(
     }
     log.movedMicros = turn.timeMicros();
     long roomBytes = memory.roomBytes() - memory.limitBytes() / 4;
-    if (trees.contents().approximateBytes(turn.state()) < roomBytes / INDEX_GROWTH) {
+    if (trees.contents().approximateBytes(turn.state()) < roomBytes / INDEX_GROWTH
+        && suitsAnIndex(turn, memory, keeper)) {
       log.home = Home.TO_LOG;
       log.cursor = new byte[0];
       log.baseKeys = 0;
@@ -73,11 +74,27 @@ record Moves(
     }
   }
 
-  /** Goes on with a move, if there is one, for as long as the budget lasts. */
-  void advance(LoggedWindow.Turn turn) {
-    if (log.home == Home.TO_TREES || log.home == Home.TO_LOG) {
-      budget.beginTurn();
+  /** Tries a sample, since input would wait for a move there and one back. */
+  private boolean suitsAnIndex(LoggedWindow.Turn turn, LeaderMemory memory, IndexKeeper keeper) {
+    BytesVector rows = new BytesVector();
+    List<Prefix> prefixes = new ArrayList<>();
+    trees.contents().sample(turn.state(), rows, prefixes);
+    return keeper.couldTake(rows, carriesOf(prefixes), memory);
+  }
+
+  private StringList carriesOf(List<Prefix> prefixes) {
+    if (shape.isRunning) {
+      prefixes.forEach(carries::add);
     }
+    return carries.take();
+  }
+
+  /** Goes on with any move for as long as the budget lasts, and returns whether that ended it. */
+  boolean advance(LoggedWindow.Turn turn) {
+    if (!isUnderWay()) {
+      return false;
+    }
+    budget.beginTurn();
     while (log.home == Home.TO_TREES && log.hasChunks() && budget.isLeft()) {
       Chunks.Page page = new Chunks.Page();
       stepToTrees(page, turn);
@@ -91,6 +108,11 @@ record Moves(
     while (log.home == Home.TO_LOG && budget.isLeft()) {
       stepToLog(turn);
     }
+    return !isUnderWay();
+  }
+
+  private boolean isUnderWay() {
+    return log.home == Home.TO_TREES || log.home == Home.TO_LOG;
   }
 
   /** A first pass through the base takes only its carries, since a tree starts with its own. */
@@ -137,10 +159,7 @@ record Moves(
     BytesVector rows = new BytesVector();
     List<Prefix> prefixes = new ArrayList<>();
     byte[] cursor = trees.contents().take(log.cursor, turn.state(), rows, prefixes);
-    if (shape.isRunning) {
-      prefixes.forEach(carries::add);
-      addToBase(carries.take(), Label.CARRIES);
-    }
+    addToBase(carriesOf(prefixes), Label.CARRIES);
     StringList early = new StringList();
     StringList recent = new StringList();
     var _ = arrivals.read(rows);

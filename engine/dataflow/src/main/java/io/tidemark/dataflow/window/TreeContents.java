@@ -84,6 +84,13 @@ public final class TreeContents {
     return nodes < page.size() ? Long.MAX_VALUE : nodes * page.bytes() / page.size();
   }
 
+  /** Appends what the first page has. */
+  public void sample(ShardReader state, BytesVector rows, List<Prefix> prefixes) {
+    Records page = new Records();
+    var _ = state.scanPage(tables.nodes(), KeyRange.ALL, null, PAGE_ROWS, page.keys, page.values);
+    appendRows(page, rows, prefixes);
+  }
+
   /**
    * Deletes a page, appends what it had, and returns the next cursor, or null at the end. A cursor
    * is empty at first, and then a table's number and a key.
