@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
@@ -48,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 final class SessionCalls {
   /** They are computed on the event loop. */
   private static final Duration LONGEST_ARGUMENTS = Duration.ofSeconds(1);
+
+  /** Names are shown without this, but another schema on the path may hide them. */
+  private static final String IN_PUBLIC = QualifiedName.PUBLIC + ".";
 
   private final Session session;
   private final Planning planning;
@@ -258,8 +262,12 @@ final class SessionCalls {
     Catalog catalog = planning.snapshot().catalog();
     String written = text(arguments[0]);
     String source =
-        session.pathIn(catalog).stream()
-            .flatMap(schema -> catalog.find(new QualifiedName(schema, written)).stream())
+        Stream.concat(
+                session.pathIn(catalog).stream().map(schema -> new QualifiedName(schema, written)),
+                Stream.of(written)
+                    .filter(name -> name.startsWith(IN_PUBLIC))
+                    .map(name -> QualifiedName.inPublic(name.substring(IN_PUBLIC.length()))))
+            .flatMap(name -> catalog.find(name).stream())
             .findFirst()
             .map(Relation::name)
             .orElse(written);

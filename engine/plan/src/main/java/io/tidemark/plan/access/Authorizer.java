@@ -1,5 +1,7 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.catalog.ViewPurpose;
+import io.tidemark.types.RelationId;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.Actor;
@@ -42,10 +44,24 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
     }
     if (ddl instanceof Statement.AlterSink alter
         && alter.action() == Statement.AlterSink.Action.RESUME
-        && now.find(alter.name()).filter(sink -> !maySend(sink, now)).isPresent()) {
+        && now.find(alter.name()).orElse(null) instanceof Relation.View sink
+        && sink.purpose() instanceof ViewPurpose.Sending sending) {
+      requireMayResume(sink, sending.firstForbidden());
+    }
+  }
+
+  private void requireMayResume(Relation sink, @Nullable RelationId firstForbidden) {
+    if (!maySend(sink, now)) {
       throw ChangeRules.denied(
           "permission denied: the owner of sink %s may not read what it sends"
-              .formatted(alter.name()));
+              .formatted(sink.name()));
+    }
+    if (firstForbidden != null
+        && !firstForbidden.equals(sink.id())
+        && !rights.has(BuiltInRole.PG_READ_ALL_DATA)) {
+      throw ChangeRules.denied(
+          "permission denied: sink %s may hold unsent rows of a replaced view that its owner could not read; create it again, or have an administrator resume it"
+              .formatted(sink.name()));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.types.RelationId;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.SortKey;
 import io.tidemark.types.Formerly;
@@ -20,12 +22,24 @@ public sealed interface ViewPurpose {
    * A {@link Sink} sends their changes.
    *
    * @param resumes how often it has been resumed, by which a stopped sink knows when to try again
+   * @param firstForbidden its first version, since it last ran, whose owner lost the right to its
+   *     rows. The backlog may have some of those, whatever a later version reads.
    */
-  record Sending(Pause pause, long resumes) implements ViewPurpose {
+  record Sending(Pause pause, long resumes, @Nullable RelationId firstForbidden)
+      implements ViewPurpose {
     public static final Sending NEW = new Sending(Pause.NONE, 0);
+
+    public Sending(Pause pause, long resumes) {
+      this(pause, resumes, null);
+    }
 
     public Sending pausing() {
       return pause == Pause.NONE ? new Sending(Pause.AFTER_RUNNING, resumes) : this;
+    }
+
+    /** Pauses it, since its owner may not read what one of its versions sends. */
+    public Sending forbidding(RelationId version) {
+      return firstForbidden == null ? new Sending(pausing().pause, resumes, version) : this;
     }
 
     public Sending resuming() {
@@ -34,7 +48,7 @@ public sealed interface ViewPurpose {
 
     /** Returns it as a restored cluster starts with it. */
     public Sending restored() {
-      return new Sending(Pause.MAYBE_SINCE_RESTORE, resumes);
+      return new Sending(Pause.MAYBE_SINCE_RESTORE, resumes, firstForbidden);
     }
   }
 

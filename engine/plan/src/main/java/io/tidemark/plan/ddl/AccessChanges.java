@@ -1,5 +1,7 @@
 package io.tidemark.plan.ddl;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
@@ -30,9 +32,18 @@ final class AccessChanges {
   private static Catalog withoutForbiddenSinks(Catalog catalog) {
     Catalog after = catalog;
     for (Relation.View view : catalog.views().toList()) {
-      if (view.purpose() instanceof ViewPurpose.Sending sending
-          && !Authorizer.maySend(view, catalog)) {
-        after = after.updating(view.withPurpose(sending.pausing()));
+      if (view.purpose() instanceof ViewPurpose.Sending sending) {
+        // A version that is being built will take over the published one's backlog.
+        Optional<Relation> forbidden =
+            Stream.concat(
+                    catalog.find(view.qualifiedName()).filter(Relation::isSink).stream(),
+                    Stream.of(view))
+                .distinct()
+                .filter(version -> !Authorizer.maySend(version, catalog))
+                .findFirst();
+        if (forbidden.isPresent()) {
+          after = after.updating(view.withPurpose(sending.forbidding(forbidden.get().id())));
+        }
       }
     }
     return after;

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -245,7 +246,12 @@ public final class Binding {
   public Relation find(QualifiedNameContext written) {
     List<QualifiedName> meanings = names().meanings(written);
     QualifiedName name = Names.relation(written);
-    return meanings.stream()
+    // Releases up to 0.5.0 did not tell a.b from "a.b", and their texts may still be stored.
+    List<QualifiedName> spellings =
+        inputs.isStored()
+            ? Stream.concat(meanings.stream(), Stream.of(name.lookalike())).toList()
+            : meanings;
+    return spellings.stream()
         .flatMap(each -> inputs.meaningOf(each).stream())
         .findFirst()
         .flatMap(input ->
@@ -254,9 +260,7 @@ public final class Binding {
                 : catalog
                     .find(input.relation())
                     .filter(found -> !(found instanceof Relation.SqlFunction)))
-        .or(() -> meanings.stream().flatMap(each -> find(each).stream()).findFirst())
-        .or(() ->
-            Optional.of(name.lookalike()).filter(other -> !other.equals(name)).flatMap(this::find))
+        .or(() -> spellings.stream().flatMap(each -> find(each).stream()).findFirst())
         .orElseThrow(() ->
             name.toString().startsWith("pg_")
                     || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)

@@ -88,8 +88,7 @@ public final class Inputs {
 
   /** Returns what a name meant when the text being bound was written. */
   Optional<Definition.Input> meaningOf(QualifiedName name) {
-    return Optional.ofNullable(earlier)
-        .flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())));
+    return Optional.ofNullable(earlier).flatMap(definition -> definition.input(name));
   }
 
   /** Returns the name by which the text being bound knows a relation, even if that has moved. */

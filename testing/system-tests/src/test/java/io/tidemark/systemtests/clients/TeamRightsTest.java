@@ -139,6 +139,44 @@ class TeamRightsTest {
   }
 
   @Test
+  void aReplacementDoesNotFreeWhatASinkHasStoredSinceARevoke() throws SQLException {
+    run(admin, "GRANT pg_create_sink TO cy");
+    run(ann, "GRANT SELECT ON t TO cy");
+    run(cy, "CREATE TABLE own (k int PRIMARY KEY, note text)");
+    run(cy, "CREATE MATERIALIZED VIEW copied AS TABLE ann.t");
+    run(
+        cy,
+        "CREATE SINK out FROM copied WITH (%s, envelope = 'upsert', key = 'k')".formatted(kafka()));
+    run(cy, "ALTER SINK out PAUSE");
+    run(ann, "REVOKE SELECT ON t FROM cy");
+    run(ann, "INSERT INTO t VALUES (3, 'later secret')");
+    run(cy, "CREATE OR REPLACE MATERIALIZED VIEW copied AS TABLE own");
+    assertThat(outcome(cy, "ALTER SINK out RESUME")).isEqualTo(DENIED);
+    run(admin, "ALTER SINK cy.out RESUME");
+    run(cy, "ALTER SINK out PAUSE");
+    run(cy, "CREATE OR REPLACE MATERIALIZED VIEW copied AS SELECT * FROM own WHERE k > 0");
+    run(cy, "ALTER SINK out RESUME");
+  }
+
+  @Test
+  void aRoleThatIsCreatedWithAPasswordLogsIn() throws SQLException {
+    run(admin, "CREATE ROLE old PASSWORD 'x'; CREATE ROLE staged NOLOGIN PASSWORD 'x'");
+    connect("old", 0).close();
+    assertThatThrownBy(() -> connect("staged", 0).close()).hasMessageContaining("not permitted");
+    run(admin, "DROP ROLE old, staged");
+  }
+
+  @Test
+  void aSourceInPublicCanBeNamedBehindItsNamesake() throws SQLException {
+    for (String schema : List.of("ann", "public")) {
+      run(admin, "CREATE SOURCE %s.s (n int) WITH (%s)".formatted(schema, kafka()));
+    }
+    run(admin, "GRANT SELECT ON ann.s TO ann");
+    assertThat(outcome(ann, "SELECT wait_for_offset('public.s', 0, 0)")).isEqualTo(DENIED);
+    run(admin, "DROP SOURCE public.s, ann.s");
+  }
+
+  @Test
   void aReplacementReachesNothingThatItsOwnerCannot() throws SQLException {
     run(cy, "CREATE TABLE own (k int, note text); CREATE VIEW v AS TABLE own");
     run(cy, "CREATE MATERIALIZED VIEW m AS TABLE v");

@@ -39,7 +39,11 @@ record UserBinder(AccessBinder names) {
         plain(
             creates ? AccessChange.ChangeUser.Verb.CREATE : AccessChange.ChangeUser.Verb.ALTER,
             name);
-    change = creates ? change.withLogin(user.word.getText().equals("user")) : change;
+    // Programs for releases up to 0.5.0 write ROLE for USER, and a password has no other use.
+    boolean logsIn =
+        user.word.getText().equals("user")
+            || user.userOption().stream().anyMatch(option -> option.STRING() != null);
+    change = creates ? change.withLogin(logsIn) : change;
     change = change.withKeepsTies(user.word.getText().equals("role"));
     List<AccessChange> parts = new ArrayList<>();
     for (UserOptionContext option : user.userOption()) {
