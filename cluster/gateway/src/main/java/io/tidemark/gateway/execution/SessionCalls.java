@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
@@ -43,6 +42,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a SELECT that calls on its session, as to pin an epoch or to wait for an offset. */

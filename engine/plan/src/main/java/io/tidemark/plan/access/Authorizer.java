@@ -1,7 +1,5 @@
 package io.tidemark.plan.access;
 
-import io.tidemark.plan.catalog.ViewPurpose;
-import io.tidemark.types.RelationId;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.Actor;
@@ -9,9 +7,11 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.User;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.types.RelationId;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.SortKey;
 import io.tidemark.types.Formerly;
+import io.tidemark.types.RelationId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Relation.View} keeps its rows for. All are built, replaced and recovered alike. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -1,12 +1,12 @@
 package io.tidemark.plan.ddl;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewPurpose;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Applies the statements about roles, privileges, owners and schemas. */
 final class AccessChanges {
