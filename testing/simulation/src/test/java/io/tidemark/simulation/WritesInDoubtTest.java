@@ -1,10 +1,12 @@
 package io.tidemark.simulation;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WriteDoubt;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import java.time.Duration;
@@ -149,13 +151,19 @@ class WritesInDoubtTest {
     return writer.cluster().newest().errors().stream().anyMatch(RelationStatus::isLargeWrite);
   }
 
-  /** Fast clocks stand in for a write of gigabytes. */
+  /**
+   * Fast clocks stand in for a write of gigabytes. A jump reaches the epochs only with the
+   * coordinators' next messages, and two that came together would put any write in doubt.
+   */
   private void letEpochTimePass() {
-    for (int step = 0; step < 8; step++) {
-      simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofSeconds(3)));
-      long epoch = writer.cluster().newest().epoch();
+    Duration jump = WriteDoubt.DELAY.multipliedBy(3).dividedBy(4);
+    for (int step = 0; step < 2; step++) {
+      long dueMicros = writer.cluster().newest().timeMicros() + MICROSECONDS.convert(jump);
+      simulation.nodes().forEach(node -> node.jumpWallClock(jump));
       simulation.await(
-          "an epoch", Duration.ofSeconds(5), () -> writer.cluster().newest().epoch() > epoch);
+          "the jump",
+          Duration.ofSeconds(5),
+          () -> writer.cluster().newest().timeMicros() >= dueMicros);
     }
     assertThat(isLocked()).isTrue();
   }
