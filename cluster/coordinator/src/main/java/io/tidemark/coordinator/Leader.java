@@ -9,6 +9,7 @@ import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.EpochTrace;
+import io.tidemark.coordinator.epochs.ThresholdReviews;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
@@ -107,6 +108,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   final ArchiveSupervisor archives;
   final GapReviews gapReviews;
   final EpochTrace trace;
+  private final ThresholdReviews reviews;
   private final SinkSupervisor sinks;
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
@@ -146,6 +148,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.platform = platform;
     this.clock = platform.clock();
     trace = new EpochTrace(platform.network().self());
+    reviews = new ThresholdReviews(platform.clock());
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
 
@@ -353,7 +356,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         newGeneration
             ? new Running(
                 new EpochDriver(
-                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace,
+                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace, reviews,
                     this))
             : before;
     driver().ifPresent(EpochDriver::placed);

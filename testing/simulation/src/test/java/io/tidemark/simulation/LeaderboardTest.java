@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,19 @@ class LeaderboardTest {
 
   private static final String TOP = "SELECT * FROM totals ORDER BY paid DESC, payer LIMIT 3";
 
+  /** Their views' stages interleave, and some need all shards again after a ranking. */
+  private static final List<String> FURTHER =
+      List.of(
+          "SELECT * FROM totals ORDER BY paid, payer LIMIT 2 OFFSET 3",
+          "SELECT paid / 20000 AS tier FROM totals ORDER BY 1 DESC LIMIT 4",
+          "SELECT * FROM top ORDER BY payer LIMIT 2",
+          "SELECT payer % 2 AS side, sum(paid) AS paid FROM top GROUP BY 1 ORDER BY 2, 1 LIMIT 1",
+          """
+          SELECT t.payer, sum(t.paid) AS paid FROM totals t JOIN top ON t.payer % 2 = top.payer % 2
+          GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+          """);
+
+  private final Map<String, String> rankings = new LinkedHashMap<>(Map.of("top", TOP));
   private final Bank bank = new Bank();
   private final EventLog log = bank.logs.get("wires");
   private final Referee referee = new Referee(bank);
@@ -112,10 +126,38 @@ class LeaderboardTest {
     assertThat(generation()).isEqualTo(before + 1);
   }
 
+  @Test
+  void newRankingsCannotRollTheClusterBackAgainAndAgain() {
+    start(1, DIRECT);
+    long before = generation();
+
+    for (int round = 0; round < 3; round++) {
+      define("CREATE MATERIALIZED VIEW another AS " + TOP);
+      payAll(100_000);
+      trickle(10);
+      payAll(100_000);
+      trickle(160);
+      ruin(100);
+      trickle(20);
+      define("DROP MATERIALIZED VIEW another");
+    }
+
+    assertThat(generation()).isEqualTo(before + 1);
+    checkTheEnd();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void throughFaultsAndMoves(long seed) {
     start(seed, seed % 2 == 0 ? DIRECT : new Shape(9, 18, 2, 1));
+    for (String query : seed % 4 % 3 == 0 ? List.<String>of() : FURTHER) {
+      String name = "top" + rankings.size();
+      define("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query));
+      rankings.put(name, query);
+    }
+    payAll(100_000);
+    trickle(10);
+    payAll(100_000);
     Nemesis nemesis = new Nemesis(simulation, cluster, bank);
     nemesis.keepWorkMoving();
     nemesis.start();
@@ -167,7 +209,7 @@ class LeaderboardTest {
     log.append(0, payer, 1, amount);
   }
 
-  /** Keeps the cluster from resting, and compares the ranking with its query at each tick. */
+  /** Keeps the cluster from resting, and compares a ranking with its query at each tick. */
   private void trickle(int ticks) {
     for (int i = 0; i < ticks; i++) {
       pay(simulation.random().nextInt(PAYERS), 1);
@@ -180,15 +222,16 @@ class LeaderboardTest {
   }
 
   private CompletableFuture<?> check(Session session) {
+    String name = List.copyOf(rankings.keySet()).get(checks % rankings.size());
     return session
         .latest()
         .thenCompose(at ->
             session
-                .query("TABLE top", at)
+                .query("TABLE " + name, at)
                 .thenAcceptBoth(
-                    session.query(TOP, at),
+                    session.query(rankings.get(name), at),
                     (view, query) -> {
-                      assertThat(view).isEqualTo(query);
+                      assertThat(view).as(name).isEqualTo(query);
                       checks++;
                     }));
   }

@@ -119,6 +119,7 @@ public final class EpochDriver {
       Steering pacing,
       PartitionAssigner readers,
       EpochTrace trace,
+      ThresholdReviews reviews,
       Commits commits) {
     this.clock = platform.clock();
     self = platform.network().self();
@@ -128,7 +129,8 @@ public final class EpochDriver {
     firstVersion = assignment.version();
     this.readers = readers;
     this.trace = trace;
-    reviews = new ThresholdReviews(clock);
+    this.reviews = reviews;
+    reviews.ask();
     this.state = state;
     this.workers = workers;
     this.watch = watch;
