@@ -11,12 +11,12 @@ The round through all shards is now a **review**, which only some epochs hold.
 
 - Without one, the threshold's operator still counts. When it wants to tighten, or half of its spare rows are gone, it asks, and the leader holds reviews for the next 5 s. So does a cluster at rest.
 - If the count falls under the limit in an epoch without a review, the operator says so in the epoch's result, and **that epoch rolls back**. Its events are read again, and its writes are sent again.
-- Every generation begins with 5 s of reviews, so the second try succeeds.
+- The leader then holds reviews for ten minutes, and every generation begins with 5 s of them. So the second try succeeds.
 - A shard seals as soon as no later stage involves it. Without a review that is after stage 1, for all but the ranking's own shard.
 
 Right answers do not rest on the leader's timing. An epoch without a review commits only if the operator has counted enough rows in that very epoch. No graph and no stored byte changed, so a view of an earlier release goes on with its threshold in force. Every size of cluster works alike.
 
-The price is one rollback if a ranking falls from half of its spare rows to under its limit before a review can come, which takes about two epochs. That can happen three or four times in a view's life.
+The price is one rollback if a ranking falls from half of its spare rows to under its limit before a review can come, which takes about two epochs. That can happen three or four times in a view's life. At first nothing else bounded it, and [one user's new views](runs/tested-scale.md) rolled all tables back every 7 s. So a miss brings the old lockstep back for ten minutes.
 
 | Option | Why not |
 | --- | --- |

@@ -356,8 +356,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         newGeneration
             ? new Running(
                 new EpochDriver(
-                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace, reviews,
-                    this))
+                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace,
+                    reviews, this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

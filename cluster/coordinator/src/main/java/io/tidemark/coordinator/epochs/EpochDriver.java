@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.builds.Backfills;
-import io.tidemark.coordinator.builds.WatermarkPlanner;
-import io.tidemark.coordinator.cuts.AlignmentGate;
 import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.pacing.Allocation;
 import io.tidemark.coordinator.pacing.Rest;
@@ -13,20 +11,14 @@ import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
-import io.tidemark.coordinator.reads.PinLimits;
-import io.tidemark.coordinator.sources.CutOffWorkers;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
@@ -56,23 +48,20 @@ import java.util.stream.Stream;
  */
 public final class EpochDriver {
   private final Clock clock;
-  private final NodeId self;
   private final Broadcast broadcast;
   private final ReadinessCheck sealing = new ReadinessCheck();
   private final ReadinessCheck storing = new ReadinessCheck();
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
-  private final AlignmentGate gate;
   private final Steering pacing;
   private final Commits commits;
-  private final Backfills builds;
   private final EpochPlanner planner;
   private final PartitionAssigner readers;
   private final EpochTrace trace;
   private final ThresholdReviews reviews;
   private final Rest rest;
-  private final PriorVersions priorVersions;
+  private final EpochCommitter committer;
   private final long generation;
 
   /** The version of the placement that began the generation. */
@@ -84,7 +73,6 @@ public final class EpochDriver {
   /** That of the newest placement. */
   private Assignment assignment;
 
-  private CommittedEpoch proposed;
   private long firstNumber;
   private final EpochTime time;
   private long proposedNanos;
@@ -122,7 +110,6 @@ public final class EpochDriver {
       ThresholdReviews reviews,
       Commits commits) {
     this.clock = platform.clock();
-    self = platform.network().self();
     this.broadcast = broadcast;
     rest = new Rest(clock);
     assignment = Assignment.of(state.placement());
@@ -136,7 +123,7 @@ public final class EpochDriver {
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
-    builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
+    Backfills builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
     planner =
         new EpochPlanner(
             clock,
@@ -149,19 +136,19 @@ public final class EpochDriver {
             builds,
             commits::append);
     generation = state.placement().generation();
-    proposed = state.history().latest();
-    priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
-    gate =
-        new AlignmentGate(
-            clock, cutTaker, watch::isUnreachable, proposed, state.history().catalogOf(proposed));
-    time = new EpochTime(proposed, state.history().catalogOf(proposed), clock.nanos());
+    committer =
+        new EpochCommitter(
+            platform, state, workers, watch, cutTaker, pacing, readers, trace, planner, builds,
+            commits);
+    CommittedEpoch latest = state.history().latest();
+    time = new EpochTime(latest, state.history().catalogOf(latest), clock.nanos());
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
   }
 
   /** Returns the latest epoch whose commit is in the log or on its way there. */
   public Stamp proposed() {
-    return proposed.stamp();
+    return committer.proposed().stamp();
   }
 
   /**
@@ -209,7 +196,9 @@ public final class EpochDriver {
 
   /** Returns whether the commit of the last epoch is in the log. */
   public boolean hasWoundDown() {
-    return lastClosed && epochs.size() == 1 && state.history().latest().epoch() == proposed.epoch();
+    return lastClosed
+        && epochs.size() == 1
+        && state.history().latest().epoch() == committer.proposed().epoch();
   }
 
   /** Ends a rest, because the log has changed. */
@@ -312,7 +301,7 @@ public final class EpochDriver {
       return false;
     }
     BitSet lacking = (BitSet) requireNonNull(commits.replicas().inSync().get(node)).clone();
-    lacking.andNot(workers.holding(node, state.placement(), proposed.epoch() + 1));
+    lacking.andNot(workers.holding(node, state.placement(), committer.proposed().epoch() + 1));
     return epochs.isEmpty() || lacking.isEmpty();
   }
 
@@ -356,7 +345,7 @@ public final class EpochDriver {
           pacing.sealed(
               epoch.planned.plan(),
               epoch.planned.catalog(),
-              proposed,
+              committer.proposed(),
               epoch.results,
               epoch.closedNanos,
               clock.nanos());
@@ -387,7 +376,7 @@ public final class EpochDriver {
     return planner.isOutdated()
         || open.assignment.version() != assignment.version()
         || readers.anyRests()
-        || open.planned.catalog().version() != proposed.catalogVersion()
+        || open.planned.catalog().version() != committer.proposed().catalogVersion()
         || open.planned.plan().loads().stream().anyMatch(load -> load.to() > load.from())
         || workers.areWritesWaiting(generation);
   }
@@ -399,7 +388,7 @@ public final class EpochDriver {
       time.close(closing, clock.nanos());
     }
     if (closing == null) {
-      firstNumber = EpochNumbers.firstAfter(proposed, commits.agreedWallMillis());
+      firstNumber = EpochNumbers.firstAfter(committer.proposed(), commits.agreedWallMillis());
     }
     long number = closing == null ? firstNumber : closing.number() + 1;
     EpochPlanner.Planned planned =
@@ -414,7 +403,7 @@ public final class EpochDriver {
     }
     ToWorker.Barrier barrier =
         new ToWorker.Barrier(
-            closing == null ? proposed.epoch() : closing.number(),
+            closing == null ? committer.proposed().epoch() : closing.number(),
             timeMicros,
             plan,
             reassigns ? assignment : null,
@@ -472,82 +461,15 @@ public final class EpochDriver {
     if (whyRollBack.isPresent() || !allHaveStored() || commits.areHeldBack()) {
       return false;
     }
-    EpochSummary summary =
-        new EpochSummary(
-            epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
-    CommittedEpoch next =
-        summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
-    next = gate.addTo(next, epoch.planned.catalog(), epoch.openedNanos, timings());
-    next =
-        priorVersions.addTo(
-            next, epoch.planned.catalog(), () -> PinLimits.refusal(workers) == null);
-    if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
-      next = next.beforeRest();
-    }
-    List<RelationId> written =
-        epoch.results.stream().flatMap(result -> result.written().stream()).toList();
-    whyRollBack = builds.whyRollBack(epoch.planned.catalog(), next, written);
+    boolean precedesRest = epochs.stream().skip(1).findFirst().orElseThrow().opener.resting();
+    whyRollBack = committer.propose(epoch, precedesRest, timings());
     if (whyRollBack.isPresent()) {
       return false;
     }
-    handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    epoch.timelines = trace.timelines(epoch, workers);
-    trace.proposed(epoch, clock.nanos());
-    commits.commit(proposed.stamp(), next, written);
-    planner
-        .cutPacing()
-        .committed(epoch.planned.plan(), epoch.assignment, epoch.results, proposed, next);
-    proposed = next;
-    pacing.committed(
-        clock.nanos() - epoch.closedNanos,
-        summary.worstLagMillis(next, watch),
-        timings(),
-        clock.nanos());
-    planner.costs().committed(epoch, next, timings());
     proposedNanos = clock.nanos();
-    if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
-        || next.knownSkews().stream().anyMatch(skew -> skew.isAwaitedAt(epoch.timeMicros))
-        || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
-        || RelationStatus.withSuspensions(next.errors(), epoch.planned.catalog().suspended())
-            .stream()
-            .anyMatch(RelationStatus::passes)
-        || epoch.results.stream()
-            .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
+    if (committer.wasBusy(epoch)) {
       rest.stir();
     }
-    summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
-    watch.noteObstacles(summary.readings());
-    builds.review(epoch.planned.catalog(), next);
-    builds.endLostRaces(epoch.planned.catalog(), next, !pacing.yields());
     return true;
-  }
-
-  private void handOn(CutOffWorkers cutOffs) {
-    cutOffs
-        .members()
-        .forEach((source, nodes) -> nodes.forEach(node -> readers.avoid(source, node)));
-    watch.noteAccess(cutOffs.include(self), cutOffs.advancing());
-  }
-
-  private void reportFailure(Catalog catalog, EpochResult.Reading reading) {
-    SourceFailure failure = reading.failure();
-    if (failure == null) {
-      return;
-    }
-    if (reading.view() != null) {
-      builds.fail(
-          reading.view(),
-          "the history of source %s cannot be read for \"%s\": %s"
-              .formatted(
-                  catalog.get(reading.source()).name(),
-                  catalog.get(reading.view()).name(),
-                  failure.message()));
-    } else if (state.whyStopped(reading.source()) == null
-        // An epoch from before a RESUME still reports the failure that this has dealt with.
-        && catalog
-            .find(reading.source())
-            .equals(state.history().newestCatalog().find(reading.source()))) {
-      commits.append(new CommitLogRecord.StopSource(reading.source(), failure));
-    }
   }
 }

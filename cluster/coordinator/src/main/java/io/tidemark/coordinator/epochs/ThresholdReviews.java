@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Says which of a leader's epochs review the rankings' shared thresholds. A review makes all workers
- * wait for the slowest, so a busy cluster holds them only when a ranking asks. A generation begins
- * with them, since the one before may have ended for the lack of one under another leader.
+ * Says which of a leader's epochs review the rankings' shared thresholds. A review makes all
+ * workers wait for the slowest, so a busy cluster holds them only when a ranking asks. A generation
+ * begins with them, since the one before may have ended for the lack of one under another leader.
  */
 public final class ThresholdReviews {
   private static final Duration HELD = Duration.ofSeconds(5);
