@@ -44,4 +44,4 @@ An archive that retention has overtaken could stop, or go on. Stopping loses mor
 
 ## Mirrors
 
-A first design had one chain for a log, whatever topic it came from. That gives wrong answers: the original has archived up to 1,000, the copy goes over to the mirror at 900, and the mirror's records from there are others. Each topic now has its own chains, and the earlier one counts only up to where the source left it. `ArchiveFaultsTest` has that case. The records between stand in both folders.
+A first design had one chain for a log, whatever topic it came from. That gives wrong answers: the original has archived up to 1,000, the copy goes over to the mirror at 900, and the mirror's records from there are others. Each topic now has its own chains, and the earlier one counts only up to where the source left it. `ArchiveFaultsTest` has that case. [Whose records a file has](whose-records.md) says how the records between come to stand only once.

@@ -76,7 +76,8 @@ public final class ArchiveSupervisor {
                         : null)
                 .ofLog(progress.identity())
                 .logStarts();
-        shares.forEach((worker, partitions) ->
+        // Those without a share have readers too.
+        up().forEach(worker ->
             orders
                 .computeIfAbsent(worker, _ -> new ArrayList<>())
                 .add(
@@ -84,13 +85,13 @@ public final class ArchiveSupervisor {
                         source,
                         cluster,
                         archive.isClaimed(),
-                        Ints.toArray(partitions),
+                        Ints.toArray(shares.getOrDefault(worker, List.of())),
                         progress.identity(),
                         progress.origins(),
                         progress.offsets(),
                         progress.connector(),
                         logStarts,
-                        archive.reached(progress.offsets().length),
+                        archive.reached(progress.offsets().length), archive.agreed(progress.offsets().length), archive.failure(),
                         !isReplayed(source))));
       }
     }
@@ -139,9 +140,13 @@ public final class ArchiveSupervisor {
         .anyMatch(view -> view.building() && view.backfills().contains(source.id()));
   }
 
+  private List<NodeId> up() {
+    return state.placement().memberNodes().stream().filter(workers::isUp).toList();
+  }
+
   /** Two workers may have one partition for a moment, which only wastes a file. */
   private Map<NodeId, List<Integer>> deal(RelationId source, int partitions) {
-    List<NodeId> up = state.placement().memberNodes().stream().filter(workers::isUp).toList();
+    List<NodeId> up = up();
     return up.isEmpty()
         ? Map.of()
         : IntStream.range(0, partitions)

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import java.util.stream.IntStream;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
@@ -32,6 +33,9 @@ final class ArchiveWatch {
   /** For each partition, an offset that was committed by some time and is not yet archived. */
   private final Map<Integer, Debt> debts = new HashMap<>();
 
+  /** See {@link ArchiveStanding.Extent}. The evidence for it may have expired since. */
+  private final Map<Integer, Long> agreed = new HashMap<>();
+
   private boolean isClaimed;
 
   private record Debt(long offset, long sinceNanos) {}
@@ -39,11 +43,15 @@ final class ArchiveWatch {
   /** Takes over what is known of the same place under the source's earlier options. */
   ArchiveWatch(ArchiveOptions options, @Nullable ArchiveWatch earlier) {
     this.options = options;
-    if (earlier != null
-        && earlier.options.url().equals(options.url())
-        // RESUME ARCHIVE accepts whatever has been lost.
-        && earlier.options.claim().equals(options.claim())
-        && Mirrors.of(earlier.options.options()).equals(Mirrors.of(options.options()))) {
+    if (earlier == null || !earlier.options.url().equals(options.url())) {
+      return;
+    }
+    agreed.putAll(earlier.agreed);
+    Mirrors mirrors = Mirrors.of(options.options());
+    if (!Mirrors.of(earlier.options.options()).equals(mirrors)) {
+      agreed.replaceAll((p, before) -> Math.min(before, mirrors.followed().getLast().offsetIn(p)));
+    } else if (earlier.options.claim().equals(options.claim())) {
+      // RESUME ARCHIVE accepts whatever has been lost.
       extents.putAll(earlier.extents);
       debts.putAll(earlier.debts);
       isClaimed = earlier.isClaimed;
@@ -67,11 +75,24 @@ final class ArchiveWatch {
     return offsets;
   }
 
+  long[] agreed(int partitions) {
+    return IntStream.range(0, partitions).mapToLong(p -> agreed.getOrDefault(p, 0L)).toArray();
+  }
+
+  /** Returns what is wrong with it that waiting will not mend, or null. */
+  @Nullable String failure() {
+    return trouble()
+        .filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE)
+        .map(ArchiveStanding.Trouble::message)
+        .orElse(null);
+  }
+
   void accept(NodeId worker, ArchiveStanding standing) {
     if (standing.optionsHash() == options.options().hashCode()) {
       standings.put(worker, standing);
       standing.extents().forEach(extent -> extents.put(extent.partition(), extent));
-      debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
+      standing.extents().forEach(extent -> agreed.merge(extent.partition(), extent.agreed(), Math::max));
+ debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
       isClaimed |= standing.isClaimed();
     }
   }
@@ -100,17 +121,13 @@ final class ArchiveWatch {
         unsure.set(p);
       } else if (extent.next() >= logStarts[p] || extent.seenLogStart() <= extent.next()) {
         starts[p] = Math.min(extent.first(), logStarts[p]);
-        unsure.set(p, extent.next() < logStarts[p]);
+        unsure.set(p, Math.min(extent.next(), extent.agreed()) < logStarts[p]);
       }
     }
     return new SourceMonitor.Archived(
         firsts,
         starts,
-        unsure,
-        trouble()
-            .filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE)
-            .map(ArchiveStanding.Trouble::message)
-            .orElse(null));
+        unsure, failure());
   }
 
   /** Takes the source's number of partitions, or 0 if that is not known yet. */

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.records.RawRecord;
+import java.util.function.Consumer;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceType;
@@ -19,8 +22,12 @@ public final class ArchiveCursor {
 
   private final ArchiveStore store;
   private final List<FileChain> chains;
-  private final PartitionArchive files;
+  private final int partition;
+  private @Nullable PartitionArchive files;
   private @Nullable Place place;
+
+  /** Reads what the files of one mirror borrow. */
+  private @Nullable ArchiveCursor lender;
 
   private record Place(FileChain chain, ArchiveFile file) {
     boolean has(long offset) {
@@ -31,23 +38,34 @@ public final class ArchiveCursor {
 
   public ArchiveCursor(
       ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
-    store = ArchiveStore.of(options, node);
-    chains = FileChain.allOf(store, identity, partition);
-    files = new PartitionArchive(store, identity, partition);
+    this(FileChain.allOf(ArchiveStore.of(options, node), identity, partition), partition);
+  }
+
+  ArchiveCursor(List<FileChain> chains, int partition) {
+    store = chains.getFirst().store();
+    this.chains = chains;
+    this.partition = partition;
   }
 
   /**
    * Reads from an offset on, until it has about so many bytes or has passed another offset.
    *
-   * @throws ObjectStoreFailure a loss, which names the file, if the archive lacks the first record
+   * @throws ObjectStoreFailure a loss, which names the file, if the archive lacks the first record,
+   *     or any failure if the right does not reach it
    */
-  public Piece read(long offset, long enoughOffset, long enoughBytes) {
-    Piece piece = readInOneFile(offset, enoughBytes);
+  public Piece read(long offset, long enoughOffset, long enoughBytes, ReadingRights.Right right) {
+    if (offset >= right.before()) {
+      place = placeOf(offset);
+      throw new ObjectStoreFailure(
+          requireNonNullElse(right.refusal(), "its files are yet to be compared with what the source counts"),
+          right.refusal() == null);
+    }
+    Piece piece = readInOneFile(offset, right.before(), enoughBytes);
     try {
       for (int count = 1;
-          count < MOST_FILES && piece.next() < enoughOffset && piece.heapBytes() < enoughBytes / 2;
+          count < MOST_FILES && piece.next() < Math.min(enoughOffset, right.before()) && piece.heapBytes() < enoughBytes / 2;
           count++) {
-        piece = piece.then(readInOneFile(piece.next(), enoughBytes - piece.heapBytes()));
+        piece = piece.then(readInOneFile(piece.next(), right.before(), enoughBytes - piece.heapBytes()));
       }
     } catch (ObjectStoreFailure _) {
       // The next read meets it again, once these records are delivered.
@@ -57,6 +75,9 @@ public final class ArchiveCursor {
 
   /** Returns whether an offset lies in the last stretch that the archive has without a hole. */
   public boolean covers(long offset) {
+    if (files == null) {
+      files = new PartitionArchive(chains, partition);
+    }
     if (!files.isSearched() || offset >= files.extent(Ownership.Right.NONE, 0).next()) {
       files.look(false);
     }
@@ -64,7 +85,19 @@ public final class ArchiveCursor {
     return offset >= extent.first() && offset < extent.next();
   }
 
-  private Piece readInOneFile(long offset, long enoughBytes) {
+  /** Lends out the records between two offsets. */
+  void forEach(long from, long to, Consumer<RawRecord> visitor) {
+    for (long offset = from; offset < to; ) {
+      Piece piece = readInOneFile(offset, to, 0);
+      piece.forEach(offset, visitor);
+      offset = piece.next();
+    }
+    // A worker has such a cursor for each of its partitions.
+    place = null;
+    lender = null;
+  }
+
+  Piece readInOneFile(long offset, long to, long enoughBytes) {
     Place at = placeOf(offset);
     place = at;
     if (offset < at.file.summary.wholeFrom()) {
@@ -72,7 +105,15 @@ public final class ArchiveCursor {
           "compaction had removed records before %s/%s was written"
               .formatted(store.options().url(), at.file.summary.name()));
     }
-    return at.file.read(offset, at.chain.endOffset(), enoughBytes);
+    long end = Math.min(to, at.chain.endOffset());
+    if (!at.file.summary.isBorrowed()) {
+      return at.file.read(offset, end, enoughBytes);
+    }
+    int lenders = chains.indexOf(at.chain);
+    if (lender == null || lender.chains.size() != lenders) {
+      lender = new ArchiveCursor(FileChain.lendersTo(chains.subList(0, lenders + 1)), partition);
+    }
+    return lender.readInOneFile(offset, Math.min(end, at.file.summary.next()), enoughBytes);
   }
 
   private Place placeOf(long offset) {

@@ -35,6 +35,14 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
     return chains;
   }
 
+  /** Returns the chains before the last, with all that the last of those has beyond its end. */
+  static List<FileChain> lendersTo(List<FileChain> chains) {
+    List<FileChain> earlier = new ArrayList<>(chains.subList(0, chains.size() - 1));
+    FileChain last = earlier.removeLast();
+    earlier.add(new FileChain(last.store, last.folder, Long.MAX_VALUE));
+    return earlier;
+  }
+
   String nameOf(long offset) {
     return folder + "/" + digitsOf(offset) + FILE;
   }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param hole the last one in the partition, or null
  * @param newestMillis the latest record time, or when it was written if that is earlier
  * @param bytesBefore the size of all earlier files of the partition, also of those that are deleted
+ * @param writer see {@link io.tidemark.plan.progress.ArchiveOrder#writer}
+ * @param isBorrowed whether it is a mirror's and has no rows, since the files of the topic before
+ *     have the same records
  */
 record FileSummary(
     String name,
@@ -24,8 +27,7 @@ record FileSummary(
     long wholeFrom,
     @Nullable Hole hole,
     long newestMillis,
-    long bytesBefore,
-    List<Group> groups) {
+    long bytesBefore, long writer, boolean isBorrowed, List<Group> groups) {
   /**
    * Offsets of which records are missing.
    *

@@ -17,8 +17,12 @@ final class PartitionArchive {
   /** So many files expire at a time, so that writing gets its turn. */
   private static final int MOST_EXPIRING = 200;
 
+  /** The hashes of records take more memory than a file of them. */
+  private static final int BORROWED_SHARE = 8;
+
   private final int partition;
   private final List<Known> chains;
+ private final Agreement agreement;
 
   private static final class Known {
     final FileChain chain;
@@ -37,8 +41,13 @@ final class PartitionArchive {
   }
 
   PartitionArchive(ArchiveStore store, String identity, int partition) {
+    this(FileChain.allOf(store, identity, partition), partition);
+  }
+
+  PartitionArchive(List<FileChain> all, int partition) {
     this.partition = partition;
-    chains = FileChain.allOf(store, identity, partition).stream().map(Known::new).toList();
+    chains = all.stream().map(Known::new).toList();
+    agreement = new Agreement(partition, new ArchiveCursor(all, partition), all.getFirst().store().options().url());
   }
 
   /** Finds the files that others have written, and perhaps also which they have let expire. */
@@ -90,9 +99,7 @@ final class PartitionArchive {
     return new ArchiveStanding.Extent(
         partition,
         first,
-        next,
-        bytes,
-        seenLogStart,
+        next, agreement.before(), bytes, seenLogStart,
         hole == null || hole.owner() != right.owner() ? null : describe(hole));
   }
 
@@ -107,16 +114,32 @@ final class PartitionArchive {
     }
   }
 
+  /** See {@link Agreement#extend}. */
+  void compare(ArchiveOrder order, Ownership.Right right, RecordCopier copier) {
+    ArchiveStanding.Extent all = extent(right, 0);
+    agreement.holdsBefore(order.agreed()[partition]);
+    for (Known known : chains.reversed()) {
+      if (known.last != null) {
+        agreement.extend(order, new Agreement.Stretch(all.first(), all.next(), known.last, known == chains.getLast()), copier);
+        return;
+      }
+    }
+    agreement.holdsBefore(all.next());
+  }
+
   /** Adds a file with committed records, and returns whether any are left. */
   boolean append(ArchiveOrder order, Ownership.Right right, RecordCopier copier, int mostBytes) {
     ArchiveStanding.Extent before = extent(right, 0);
     long committed = order.offsets()[partition];
-    if (committed <= before.next()) {
+    if (committed <= before.next() || agreement.before() < before.next()) {
       return false;
     }
     long first = Math.clamp(order.logStart(partition), before.next(), committed);
     Known known = chains.getLast();
     ChainEnd last = known.last;
+    if (first == before.next() && (last == null || last.isBorrowed()) && borrow(order, first, copier, mostBytes)) {
+      return nextOf(known.last) < committed;
+    }
     int mark = last != null && last.next() == first ? last.mark() : TopicReader.NO_MARK;
     RecordCopier.Copy copy =
         copier.copy(order, new RecordCopier.Place(partition, first, mark), mostBytes);
@@ -136,15 +159,63 @@ final class PartitionArchive {
             last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
             hole,
             copy.draft().newestMillis(),
+            last == null ? 0 : last.bytes(), order.writer(), false, copy.draft().end());
+    create(summary, copy.draft());
+    return nextOf(known.last) < committed;
+  }
+
+  /**
+   * Adds a file without rows for the next records of a mirror, as far as the files of the topic
+   * before have them already, and returns whether they have any.
+   */
+  private boolean borrow(ArchiveOrder order, long first, RecordCopier copier, int mostBytes) {
+    Known lender = chains.size() < 2 ? null : chains.get(chains.size() - 2);
+    if (lender == null
+        || lender.last == null
+        || first >= lender.last.next()
+        || first < Math.max(lender.last.wholeFrom(), nextOf(lender.expired))) {
+      return false;
+    }
+    Piece piece =
+        new ArchiveCursor(FileChain.lendersTo(chains.stream().map(each -> each.chain).toList()), partition)
+            .readInOneFile(first, order.offsets()[partition], mostBytes / BORROWED_SHARE);
+    Digests archived = new Digests(false);
+    Digests logged = new Digests(false);
+    piece.forEach(first, archived::add);
+    RecordCopier.Place end = copier.visit(order, partition, first, piece.next(), logged::add, () -> false);
+    long next = archived.firstDifference(logged, end.offset());
+    if (next == first) {
+      return false;
+    }
+    Known known = chains.getLast();
+    ChainEnd last = known.last;
+    FileDraft empty = new FileDraft(partition, 0, "");
+    create(
+        new FileSummary(
+            known.chain.nameOf(nextOf(last)),
+            first,
+            next,
+            next == end.offset() ? end.mark() : TopicReader.NO_MARK,
+            last == null ? first : last.wholeFrom(),
+            null,
+            Math.min(archived.newestMillis, copier.nowMillis()),
             last == null ? 0 : last.bytes(),
-            copy.draft().end());
-    byte[] file = copy.draft().toFile(summary);
+            order.writer(),
+            true,
+            empty.end()),
+        empty);
+    return true;
+  }
+
+  private void create(FileSummary summary, FileDraft draft) {
+    Known known = chains.getLast();
+    byte[] file = draft.toFile(summary);
     if (known.chain.store().objects().create(summary.name(), file)) {
       known.last = ChainEnd.after(summary, file.length);
+      agreement.holdsBefore(summary.next());
     } else {
       look(true);
     }
-    return nextOf(known.last) < committed;
   }
 
   /** Deletes the oldest files, as far as all their records are from before a time. */

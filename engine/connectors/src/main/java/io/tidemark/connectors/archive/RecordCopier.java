@@ -1,5 +1,10 @@
 package io.tidemark.connectors.archive;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.tidemark.connectors.records.RawRecord;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -35,7 +40,7 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
   private final Semaphore arrivals = new Semaphore(0);
   private final @Nullable SchemaCopier schemas;
   private @Nullable TopicReader reader;
-  private @Nullable FileDraft draft;
+  private @Nullable Job job;
 
   /**
    * The records up to an offset.
@@ -46,6 +51,9 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
 
   /** An offset, with its {@link TopicReader#mark}. */
   record Place(int partition, long offset, int mark) {}
+
+  /** One read, up to an offset or until it has enough. */
+  private record Job(long end, Consumer<RawRecord> visitor, LongConsumer tooLarge, BooleanSupplier hasEnough) {}
 
   RecordCopier(ArchivedTopic topic, Clock clock) {
     this.topic = topic;
@@ -65,24 +73,49 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     if (from.offset == order.offsets()[from.partition]) {
       return new Copy(filled, from.offset, from.mark, false);
     }
-    draft = filled;
+    job = new Job(order.offsets()[from.partition], record -> {
+      filled.add(record);
+      if (schemas != null) {
+        schemas.note(record);
+      }
+    }, filled::addTooLarge, () -> filled.isFull(mostBytes));
     try {
-      Place whole = read(order, from, mostBytes, true);
-      Place end = whole != null ? whole : requireNonNull(read(order, from, mostBytes, false));
+      Place whole = read(order, from, true);
+      Place end = whole != null ? whole : requireNonNull(read(order, from, false));
       if (schemas != null) {
         schemas.copyNoted();
       }
       return new Copy(filled, end.offset, end.mark, whole == null);
     } finally {
-      draft = null;
+      job = null;
+    }
+  }
+
+  /**
+   * Lends out the records that the topic has between two offsets, as a file would give them, and
+   * returns how far it has come. It throws if it cannot get anywhere.
+   */
+  Place visit(ArchiveOrder order, int partition, long from, long to, Consumer<RawRecord> visitor, BooleanSupplier hasEnough) {
+    RawRecord blank = new RawRecord();
+    blank.timeMillis = RecordBatch.NO_TIMESTAMP;
+    blank.keyLength = -1;
+    blank.valueLength = -1;
+    job = new Job(to, visitor, offset -> {
+      blank.offset = offset;
+      visitor.accept(blank);
+    }, hasEnough);
+    try {
+      return requireNonNull(read(order, new Place(partition, from, TopicReader.NO_MARK), false));
+    } finally {
+      job = null;
     }
   }
 
   /** Returns where it has come to, or null if it needs all records and the next is gone. */
-  private @Nullable Place read(ArchiveOrder order, Place from, int mostBytes, boolean needsAll) {
+  private @Nullable Place read(ArchiveOrder order, Place from, boolean needsAll) {
     TopicReader open = reader == null ? open() : reader;
     int partition = from.partition;
-    long end = order.offsets()[partition];
+    long end = requireNonNull(job).end;
     open.needsAllBefore(needsAll ? order.offsets() : new long[0]);
     open.expectBefore(
         new SourceMonitor.Places(
@@ -94,7 +127,7 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     long movedNanos = clock.nanos();
     while (trouble == null
         && open.position(partition) < end
-        && !requireNonNull(draft).isFull(mostBytes)) {
+        && !requireNonNull(job).hasEnough.getAsBoolean()) {
       if (open.poll(EVENTS_PER_POLL, this) > 0) {
         movedNanos = clock.nanos();
       } else if (clock.nanos() - movedNanos > PATIENCE_NANOS) {
@@ -127,14 +160,13 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
         : new ObjectStoreFailure(trouble, true);
   }
 
-  private TopicReader open() {
+  long nowMillis() {
+ return clock.wallMillis();
+ }
+
+ private TopicReader open() {
     TopicReader opened =
-        topic.open((_, record) -> {
-          requireNonNull(draft).add(record);
-          if (schemas != null) {
-            schemas.note(record);
-          }
-        });
+        topic.open((_, record) -> requireNonNull(job).visitor.accept(record));
     var _ = opened.onArrival(arrivals::release);
     reader = opened;
     return opened;
@@ -150,7 +182,7 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
 
   @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
-    requireNonNull(draft).addTooLarge(offset);
+    requireNonNull(job).tooLarge.accept(offset);
   }
 
   @Override

@@ -154,8 +154,12 @@ final class SourceArchiver implements AutoCloseable {
       job.files.look(!writes && hasUpkeep);
     }
     job.files.requireUpTo(current.archived()[job.partition], known);
-    // Even if the write fails, a backfill may use what is there.
-    publish(job, job.files.extent(known, 0));
+    try {
+      job.files.compare(current, known, copier);
+    } finally {
+      // Even if that or the write fails, a backfill may use what is there.
+      publish(job, job.files.extent(known, 0));
+    }
     boolean isLeftBehind = writes && job.files.append(current, known, copier, fileBytes);
     publish(job, job.files.extent(known, logStart));
     if (writes && hasUpkeep && keep != null) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.archive.ReadingRights;
+import io.tidemark.types.RelationId;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveCursor;
 import io.tidemark.connectors.archive.Piece;
@@ -26,12 +28,15 @@ final class ArchiveFeed {
   private static final int LEAST_READ_BYTES = 512 << 10;
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** For so long the leader may repeat a refusal whose cause is mended. */
+  private static final long OUTDATED_NANOS = Duration.ofSeconds(5).toNanos();
+
   /**
    * A source's archive, as one reader uses it.
    *
    * @param onUse hears that the reader has records from the past. It is called often.
    */
-  record Archive(ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
+  record Archive(RelationId source, ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
 
   private record Read(
       PartitionBuffer partition,
@@ -109,13 +114,15 @@ final class ArchiveFeed {
       long offset = partition.fetchOffset();
       long enough = Math.min(partition.archiveEnd, partition.limit);
       boolean isThinned = partition.isThinned;
+      ReadingRights.Right right = rightTo(partition);
+      boolean isRefused = offset >= right.before() && right.refusal() != null;
       CompletableFuture<Optional<Piece>> piece =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
-                  return isThinned && !cursor.covers(offset)
+                  return isThinned && (isRefused || !cursor.covers(offset))
                       ? Optional.empty()
-                      : Optional.of(cursor.read(offset, enough, bytes));
+                      : Optional.of(cursor.read(offset, enough, bytes, right));
                 } finally {
                   // Here, since a reader that is closed takes no more steps.
                   budget.fetched.giveBack(bytes);
@@ -125,6 +132,13 @@ final class ArchiveFeed {
       reads.put(partition, new Read(partition, offset, bytes, piece));
       var _ = piece.whenComplete((_, _) -> wakeLink.run());
     }
+  }
+
+  private ReadingRights.Right rightTo(PartitionBuffer partition) {
+    ReadingRights.Right right = ReadingRights.of(archive.node).to(archive.source, archive.options, partition.index);
+    return partition.trouble != null && clock.nanos() - partition.troubleNanos > OUTDATED_NANOS
+        ? right
+        : new ReadingRights.Right(right.before(), null);
   }
 
   private void take(Read read) {
@@ -138,6 +152,7 @@ final class ArchiveFeed {
       if (piece == null) {
         partition.archiveEnd = 0;
         partition.unarchivedAt = read.offset;
+ partition.trouble = null;
         return;
       }
       budget.fetched.take(piece.heapBytes());

@@ -152,7 +152,7 @@ public record KafkaSource(
       return null;
     }
     SchemaShelf schemas = new ArchivedSchemas(archive, surroundings);
-    return new ArchiveFeed.Archive(archive, surroundings, () -> format.fallBackOn(schemas));
+    return new ArchiveFeed.Archive(relation, archive, surroundings, () -> format.fallBackOn(schemas));
   }
 
   /**

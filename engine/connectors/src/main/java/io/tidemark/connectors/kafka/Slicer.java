@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;

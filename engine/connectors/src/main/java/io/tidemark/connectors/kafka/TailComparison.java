@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.records.TailPrint;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;

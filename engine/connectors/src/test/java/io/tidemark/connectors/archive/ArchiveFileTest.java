@@ -122,8 +122,7 @@ class ArchiveFileTest {
             name,
             null,
             0,
-            0,
-            draft.end());
+            0, 0, false, draft.end());
     assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
   }
 

@@ -1,15 +1,18 @@
 package io.tidemark.plan.progress;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Relation;
 
 /**
- * A worker's share of one source's archive. The leader repeats it every second.
+ * A worker's share of one source's archive, which may be empty. The leader repeats it every second.
  *
  * @param cluster tells this cluster from all others, also from its restored copies
  * @param isClaimed whether a worker has found the archive begun, so that an empty store has lost it
  * @param offsets the committed ones, which the archive follows
  * @param logStarts where the topic's partitions begin, or none while it does not answer
  * @param archived how far the files have been reported to reach, or 0
+ * @param agreed see {@link ArchiveStanding.Extent}
+ * @param refusal why those offsets may never grow, or null
  * @param mayCollect false while a backfill may need what has expired
  */
 public record ArchiveOrder(
@@ -22,8 +25,13 @@ public record ArchiveOrder(
     long[] offsets,
     ConnectorState connector,
     long[] logStarts,
-    long[] archived,
+    long[] archived, long[] agreed, @Nullable String refusal,
     boolean mayCollect) {
+  /** Tells the source from all others, also from itself in a restored copy. */
+  public long writer() {
+    return cluster + source.id().value();
+  }
+
   /** Returns 0 if that is not known. */
   public long logStart(int partition) {
     return partition < logStarts.length ? logStarts[partition] : 0;

@@ -21,12 +21,13 @@ public record ArchiveStanding(
   /**
    * The offsets of a partition, from {@code first} up to {@code next}, that it has without a hole.
    *
+   * @param agreed the files are known to have the records that the source counts up to here
    * @param seenLogStart where the topic began before the store was last looked at. If that is after
    *     {@code next}, the records between are lost, and not just on their way.
    * @param hole describes the last one, unless a {@code RESUME ARCHIVE} has come since
    */
   public record Extent(
-      int partition, long first, long next, long bytes, long seenLogStart, @Nullable String hole) {}
+      int partition, long first, long next, long agreed, long bytes, long seenLogStart, @Nullable String hole) {}
 
   /** Why work on it has failed. */
   public record Trouble(Kind kind, String message) {

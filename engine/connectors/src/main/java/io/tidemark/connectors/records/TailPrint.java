@@ -1,15 +1,14 @@
-package io.tidemark.connectors.kafka;
+package io.tidemark.connectors.records;
 
-import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.types.codec.Hashing;
 
 /**
  * A checksum of the last few records read of a partition: their offsets, keys and values. Times and
  * headers are left out, since mirrors may change those. Prints are stored, so this must not change.
  */
-final class TailPrint {
+public final class TailPrint {
   /** How many records of a slice it covers. */
-  static final int LEAST_RECORDS = 4;
+  public static final int LEAST_RECORDS = 4;
 
   private static final int MOST_RECORDS = 16;
 
@@ -17,12 +16,12 @@ final class TailPrint {
   private int records;
   private int sum;
 
-  void clear() {
+  public void clear() {
     records = 0;
     sum = 0;
   }
 
-  void add(RawRecord record) {
+  public void add(RawRecord record) {
     firstOffset = records++ == 0 ? record.offset : firstOffset;
     long key =
         record.keyLength < 0 ? 0 : Hashing.hash(record.bytes, record.keyStart, record.keyLength);
@@ -36,7 +35,7 @@ final class TailPrint {
   /**
    * Goes on with the end of a slice of so many records. It forgets older ones once it has enough.
    */
-  void append(TailPrint later, int sliceRecords) {
+  public void append(TailPrint later, int sliceRecords) {
     if (sliceRecords >= LEAST_RECORDS || records >= MOST_RECORDS) {
       clear();
     }
@@ -46,14 +45,14 @@ final class TailPrint {
   }
 
   /** Returns the sum and the low half of the first offset, or 0 if it covers no record. */
-  long packed() {
+  public long packed() {
     return records == 0
         ? 0
         : (long) sum << Integer.SIZE | Integer.toUnsignedLong((int) firstOffset);
   }
 
   /** Returns where the records of a packed print begin, given an offset soon after them. */
-  static long firstOffsetOf(long packed, long nextOffset) {
+  public static long firstOffsetOf(long packed, long nextOffset) {
     return nextOffset - Integer.toUnsignedLong((int) (nextOffset - packed));
   }
 }
