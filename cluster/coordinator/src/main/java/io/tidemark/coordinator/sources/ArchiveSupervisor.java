@@ -91,7 +91,9 @@ public final class ArchiveSupervisor {
                         progress.offsets(),
                         progress.connector(),
                         logStarts,
-                        archive.reached(progress.offsets().length), archive.agreed(progress.offsets().length), archive.failure(),
+                        archive.reached(progress.offsets().length),
+                        archive.agreed(progress.offsets().length),
+                        archive.failure(),
                         !isReplayed(source))));
       }
     }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import java.util.stream.IntStream;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +91,10 @@ final class ArchiveWatch {
     if (standing.optionsHash() == options.options().hashCode()) {
       standings.put(worker, standing);
       standing.extents().forEach(extent -> extents.put(extent.partition(), extent));
-      standing.extents().forEach(extent -> agreed.merge(extent.partition(), extent.agreed(), Math::max));
- debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
+      standing
+          .extents()
+          .forEach(extent -> agreed.merge(extent.partition(), extent.agreed(), Math::max));
+      debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
       isClaimed |= standing.isClaimed();
     }
   }
@@ -124,10 +126,7 @@ final class ArchiveWatch {
         unsure.set(p, Math.min(extent.next(), extent.agreed()) < logStarts[p]);
       }
     }
-    return new SourceMonitor.Archived(
-        firsts,
-        starts,
-        unsure, failure());
+    return new SourceMonitor.Archived(firsts, starts, unsure, failure());
   }
 
   /** Takes the source's number of partitions, or 0 if that is not known yet. */

@@ -1,10 +1,10 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.plan.source.Mirrors;
-import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.kafka.batch.Marks;
+import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.plan.progress.TopicState;
+import io.tidemark.plan.source.Mirrors;
 import io.tidemark.runtime.ObjectStoreFailure;
 import org.jspecify.annotations.Nullable;
 
@@ -100,8 +100,7 @@ final class Agreement {
     }
     long from = Math.max(Math.max(files.first, logStart), end - WINDOW);
     // No reader gets past the hole that follows such files.
-    if (logStart > files.next
-        || (from < end && sharesRecords(order, topic, from, end, false))) {
+    if (logStart > files.next || (from < end && sharesRecords(order, topic, from, end, false))) {
       return true;
     }
     throw refusal(
@@ -113,7 +112,8 @@ final class Agreement {
   private boolean sharesRecords(
       ArchiveOrder order, RecordCopier topic, long from, long to, boolean oneWillDo) {
     boolean hasTimes = Mirrors.of(order.source().options()).followed().isEmpty();
-Digests logged = new Digests(hasTimes); Digests archived = new Digests(hasTimes);
+    Digests logged = new Digests(hasTimes);
+    Digests archived = new Digests(hasTimes);
     long end =
         topic
             .visit(

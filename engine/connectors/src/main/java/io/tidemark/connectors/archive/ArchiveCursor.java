@@ -1,15 +1,15 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.connectors.records.RawRecord;
-import java.util.function.Consumer;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,15 +57,20 @@ public final class ArchiveCursor {
     if (offset >= right.before()) {
       place = placeOf(offset);
       throw new ObjectStoreFailure(
-          requireNonNullElse(right.refusal(), "its files are yet to be compared with what the source counts"),
+          requireNonNullElse(
+              right.refusal(), "its files are yet to be compared with what the source counts"),
           right.refusal() == null);
     }
     Piece piece = readInOneFile(offset, right.before(), enoughBytes);
     try {
       for (int count = 1;
-          count < MOST_FILES && piece.next() < Math.min(enoughOffset, right.before()) && piece.heapBytes() < enoughBytes / 2;
+          count < MOST_FILES
+              && piece.next() < Math.min(enoughOffset, right.before())
+              && piece.heapBytes() < enoughBytes / 2;
           count++) {
-        piece = piece.then(readInOneFile(piece.next(), right.before(), enoughBytes - piece.heapBytes()));
+        piece =
+            piece.then(
+                readInOneFile(piece.next(), right.before(), enoughBytes - piece.heapBytes()));
       }
     } catch (ObjectStoreFailure _) {
       // The next read meets it again, once these records are delivered.

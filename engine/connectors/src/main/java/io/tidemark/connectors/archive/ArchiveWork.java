@@ -59,7 +59,10 @@ public final class ArchiveWork implements Archivist {
   @Override
   public synchronized List<ArchiveStanding> follow(List<ArchiveOrder> orders) {
     ReadingRights.of(node).follow(orders);
- Map<RelationId, ArchiveOrder> bySource = Maps.uniqueIndex(orders.stream().filter(order -> order.partitions().length > 0).toList(), order -> order.source().id());
+    Map<RelationId, ArchiveOrder> bySource =
+        Maps.uniqueIndex(
+            orders.stream().filter(order -> order.partitions().length > 0).toList(),
+            order -> order.source().id());
     for (RelationId id : List.copyOf(sources.keySet())) {
       ArchiveOrder order = bySource.get(id);
       if (order == null || !requireNonNull(sources.get(id)).mayFollow(order)) {

@@ -27,7 +27,10 @@ record FileSummary(
     long wholeFrom,
     @Nullable Hole hole,
     long newestMillis,
-    long bytesBefore, long writer, boolean isBorrowed, List<Group> groups) {
+    long bytesBefore,
+    long writer,
+    boolean isBorrowed,
+    List<Group> groups) {
   /**
    * Offsets of which records are missing.
    *

@@ -22,7 +22,7 @@ final class PartitionArchive {
 
   private final int partition;
   private final List<Known> chains;
- private final Agreement agreement;
+  private final Agreement agreement;
 
   private static final class Known {
     final FileChain chain;
@@ -47,7 +47,9 @@ final class PartitionArchive {
   PartitionArchive(List<FileChain> all, int partition) {
     this.partition = partition;
     chains = all.stream().map(Known::new).toList();
-    agreement = new Agreement(partition, new ArchiveCursor(all, partition), all.getFirst().store().options().url());
+    agreement =
+        new Agreement(
+            partition, new ArchiveCursor(all, partition), all.getFirst().store().options().url());
   }
 
   /** Finds the files that others have written, and perhaps also which they have let expire. */
@@ -99,7 +101,10 @@ final class PartitionArchive {
     return new ArchiveStanding.Extent(
         partition,
         first,
-        next, agreement.before(), bytes, seenLogStart,
+        next,
+        agreement.before(),
+        bytes,
+        seenLogStart,
         hole == null || hole.owner() != right.owner() ? null : describe(hole));
   }
 
@@ -120,7 +125,10 @@ final class PartitionArchive {
     agreement.holdsBefore(order.agreed()[partition]);
     for (Known known : chains.reversed()) {
       if (known.last != null) {
-        agreement.extend(order, new Agreement.Stretch(all.first(), all.next(), known.last, known == chains.getLast()), copier);
+        agreement.extend(
+            order,
+            new Agreement.Stretch(all.first(), all.next(), known.last, known == chains.getLast()),
+            copier);
         return;
       }
     }
@@ -137,7 +145,9 @@ final class PartitionArchive {
     long first = Math.clamp(order.logStart(partition), before.next(), committed);
     Known known = chains.getLast();
     ChainEnd last = known.last;
-    if (first == before.next() && (last == null || last.isBorrowed()) && borrow(order, first, copier, mostBytes)) {
+    if (first == before.next()
+        && (last == null || last.isBorrowed())
+        && borrow(order, first, copier, mostBytes)) {
       return nextOf(known.last) < committed;
     }
     int mark = last != null && last.next() == first ? last.mark() : TopicReader.NO_MARK;
@@ -159,7 +169,10 @@ final class PartitionArchive {
             last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
             hole,
             copy.draft().newestMillis(),
-            last == null ? 0 : last.bytes(), order.writer(), false, copy.draft().end());
+            last == null ? 0 : last.bytes(),
+            order.writer(),
+            false,
+            copy.draft().end());
     create(summary, copy.draft());
     return nextOf(known.last) < committed;
   }
@@ -177,12 +190,14 @@ final class PartitionArchive {
       return false;
     }
     Piece piece =
-        new ArchiveCursor(FileChain.lendersTo(chains.stream().map(each -> each.chain).toList()), partition)
+        new ArchiveCursor(
+                FileChain.lendersTo(chains.stream().map(each -> each.chain).toList()), partition)
             .readInOneFile(first, order.offsets()[partition], mostBytes / BORROWED_SHARE);
     Digests archived = new Digests(false);
     Digests logged = new Digests(false);
     piece.forEach(first, archived::add);
-    RecordCopier.Place end = copier.visit(order, partition, first, piece.next(), logged::add, () -> false);
+    RecordCopier.Place end =
+        copier.visit(order, partition, first, piece.next(), logged::add, () -> false);
     long next = archived.firstDifference(logged, end.offset());
     if (next == first) {
       return false;

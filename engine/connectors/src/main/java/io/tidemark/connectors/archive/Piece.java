@@ -1,13 +1,13 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.kafka.batch.StoredRecords;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.records.RawRecord;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.Consumer;
-import io.tidemark.connectors.kafka.batch.StoredRecords;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 

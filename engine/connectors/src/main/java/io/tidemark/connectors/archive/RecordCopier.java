@@ -1,15 +1,11 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
-import io.tidemark.connectors.records.RawRecord;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.connectors.records.SchemaCopier;
 import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -22,6 +18,10 @@ import io.tidemark.types.Batch;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,8 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
   record Place(int partition, long offset, int mark) {}
 
   /** One read, up to an offset or until it has enough. */
-  private record Job(long end, Consumer<RawRecord> visitor, LongConsumer tooLarge, BooleanSupplier hasEnough) {}
+  private record Job(
+      long end, Consumer<RawRecord> visitor, LongConsumer tooLarge, BooleanSupplier hasEnough) {}
 
   RecordCopier(ArchivedTopic topic, Clock clock) {
     this.topic = topic;
@@ -73,12 +74,17 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     if (from.offset == order.offsets()[from.partition]) {
       return new Copy(filled, from.offset, from.mark, false);
     }
-    job = new Job(order.offsets()[from.partition], record -> {
-      filled.add(record);
-      if (schemas != null) {
-        schemas.note(record);
-      }
-    }, filled::addTooLarge, () -> filled.isFull(mostBytes));
+    job =
+        new Job(
+            order.offsets()[from.partition],
+            record -> {
+              filled.add(record);
+              if (schemas != null) {
+                schemas.note(record);
+              }
+            },
+            filled::addTooLarge,
+            () -> filled.isFull(mostBytes));
     try {
       Place whole = read(order, from, true);
       Place end = whole != null ? whole : requireNonNull(read(order, from, false));
@@ -95,15 +101,26 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
    * Lends out the records that the topic has between two offsets, as a file would give them, and
    * returns how far it has come. It throws if it cannot get anywhere.
    */
-  Place visit(ArchiveOrder order, int partition, long from, long to, Consumer<RawRecord> visitor, BooleanSupplier hasEnough) {
+  Place visit(
+      ArchiveOrder order,
+      int partition,
+      long from,
+      long to,
+      Consumer<RawRecord> visitor,
+      BooleanSupplier hasEnough) {
     RawRecord blank = new RawRecord();
     blank.timeMillis = RecordBatch.NO_TIMESTAMP;
     blank.keyLength = -1;
     blank.valueLength = -1;
-    job = new Job(to, visitor, offset -> {
-      blank.offset = offset;
-      visitor.accept(blank);
-    }, hasEnough);
+    job =
+        new Job(
+            to,
+            visitor,
+            offset -> {
+              blank.offset = offset;
+              visitor.accept(blank);
+            },
+            hasEnough);
     try {
       return requireNonNull(read(order, new Place(partition, from, TopicReader.NO_MARK), false));
     } finally {
@@ -161,12 +178,11 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
   }
 
   long nowMillis() {
- return clock.wallMillis();
- }
+    return clock.wallMillis();
+  }
 
- private TopicReader open() {
-    TopicReader opened =
-        topic.open((_, record) -> requireNonNull(job).visitor.accept(record));
+  private TopicReader open() {
+    TopicReader opened = topic.open((_, record) -> requireNonNull(job).visitor.accept(record));
     var _ = opened.onArrival(arrivals::release);
     reader = opened;
     return opened;

@@ -1,15 +1,15 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.archive.ReadingRights;
-import io.tidemark.types.RelationId;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveCursor;
 import io.tidemark.connectors.archive.Piece;
+import io.tidemark.connectors.archive.ReadingRights;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +36,8 @@ final class ArchiveFeed {
    *
    * @param onUse hears that the reader has records from the past. It is called often.
    */
-  record Archive(RelationId source, ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
+  record Archive(
+      RelationId source, ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
 
   private record Read(
       PartitionBuffer partition,
@@ -135,7 +136,8 @@ final class ArchiveFeed {
   }
 
   private ReadingRights.Right rightTo(PartitionBuffer partition) {
-    ReadingRights.Right right = ReadingRights.of(archive.node).to(archive.source, archive.options, partition.index);
+    ReadingRights.Right right =
+        ReadingRights.of(archive.node).to(archive.source, archive.options, partition.index);
     return partition.trouble != null && clock.nanos() - partition.troubleNanos > OUTDATED_NANOS
         ? right
         : new ReadingRights.Right(right.before(), null);
@@ -152,7 +154,7 @@ final class ArchiveFeed {
       if (piece == null) {
         partition.archiveEnd = 0;
         partition.unarchivedAt = read.offset;
- partition.trouble = null;
+        partition.trouble = null;
         return;
       }
       budget.fetched.take(piece.heapBytes());

@@ -152,7 +152,8 @@ public record KafkaSource(
       return null;
     }
     SchemaShelf schemas = new ArchivedSchemas(archive, surroundings);
-    return new ArchiveFeed.Archive(relation, archive, surroundings, () -> format.fallBackOn(schemas));
+    return new ArchiveFeed.Archive(
+        relation, archive, surroundings, () -> format.fallBackOn(schemas));
   }
 
   /**

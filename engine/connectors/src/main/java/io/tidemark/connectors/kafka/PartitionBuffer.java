@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.archive.Piece;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -14,6 +13,7 @@ import io.tidemark.connectors.kafka.gaps.Clearance;
 import io.tidemark.connectors.kafka.gaps.Continuity;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.Moment;
+import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.GapReport;
 import java.util.ArrayDeque;

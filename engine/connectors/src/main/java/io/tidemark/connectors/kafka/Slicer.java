@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
@@ -12,6 +11,7 @@ import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.connectors.records.RowPositions;
+import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.records.TrialDecoder;
 import io.tidemark.connectors.records.ValueProbe;
 import io.tidemark.plan.source.EventOffset;

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.records.TailPrint;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.records.RawRecords;
+import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.Mirrors;

@@ -122,7 +122,10 @@ class ArchiveFileTest {
             name,
             null,
             0,
-            0, 0, false, draft.end());
+            0,
+            0,
+            false,
+            draft.end());
     assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.plan.progress;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's share of one source's archive, which may be empty. The leader repeats it every second.
@@ -25,7 +25,9 @@ public record ArchiveOrder(
     long[] offsets,
     ConnectorState connector,
     long[] logStarts,
-    long[] archived, long[] agreed, @Nullable String refusal,
+    long[] archived,
+    long[] agreed,
+    @Nullable String refusal,
     boolean mayCollect) {
   /** Tells the source from all others, also from itself in a restored copy. */
   public long writer() {

@@ -27,7 +27,13 @@ public record ArchiveStanding(
    * @param hole describes the last one, unless a {@code RESUME ARCHIVE} has come since
    */
   public record Extent(
-      int partition, long first, long next, long agreed, long bytes, long seenLogStart, @Nullable String hole) {}
+      int partition,
+      long first,
+      long next,
+      long agreed,
+      long bytes,
+      long seenLogStart,
+      @Nullable String hole) {}
 
   /** Why work on it has failed. */
   public record Trouble(Kind kind, String message) {

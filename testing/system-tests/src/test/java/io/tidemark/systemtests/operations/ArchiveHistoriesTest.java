@@ -6,6 +6,7 @@ import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.channels.FileChannel;
@@ -43,7 +44,6 @@ class ArchiveHistoriesTest {
               LocalCluster.start(
                   dir.resolve("copy"), ONE, Map.of(), "--restore=" + backup, "--paused");
           Connection sql = copy.connect(0)) {
-        
 
         readOn(rig, sql, "longer", 115, 45 + 1605);
         rig.kafka.expire("longer", 12);
@@ -56,7 +56,7 @@ class ArchiveHistoriesTest {
         rig.kafka.expire("shorter", 12);
         assertFails(sql, SUM.formatted("again", "shorter"), "55000", DIFFERS);
 
-// The log begins just where the archive ends, so they have no record in common.
+        // The log begins just where the archive ends, so they have no record in common.
         readOn(rig, sql, "expired", 115, 45 + 1605);
         rig.kafka.expire("expired", 20);
         assertFails(sql, SUM.formatted("again", "expired"), "55000", DIFFERS);
@@ -91,7 +91,8 @@ class ArchiveHistoriesTest {
     }
     try (ArchiveRig mirror = new ArchiveRig(dir.resolve("mirror"));
         LocalCluster heir =
-            LocalCluster.start(dir.resolve("heir"), ONE, Map.of(), "--restore=" + backup, "--paused");
+            LocalCluster.start(
+                dir.resolve("heir"), ONE, Map.of(), "--restore=" + backup, "--paused");
         Connection sql = heir.connect(0)) {
       // How many of the archive's 20 records have reached the mirror before its producers did.
       for (var each : Map.of("whole", 20, "shorter", 15, "unread", 10).entrySet()) {
@@ -106,7 +107,10 @@ class ArchiveHistoriesTest {
         await(sql, "TABLE " + topic + "_sum", sum);
         run(sql, "ALTER SOURCE %s RESUME ARCHIVE".formatted(topic));
         awaitArchived(sql, topic, mirrored + 10);
-        assertThat(askDuckDb(dir.resolve(topic), "SELECT count(*) || ' ' || count(DISTINCT value) FROM FILES"))
+        assertThat(
+                askDuckDb(
+                    dir.resolve(topic),
+                    "SELECT count(*) || ' ' || count(DISTINCT value) FROM FILES"))
             .isEqualTo("30 30");
         mirror.expire(topic, 1);
         run(sql, SUM.formatted(topic + "_again", topic));

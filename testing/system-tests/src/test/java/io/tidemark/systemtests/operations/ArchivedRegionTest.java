@@ -6,6 +6,7 @@ import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.S3Server;
@@ -64,7 +65,9 @@ class ArchivedRegionTest {
         nameShops(mirror, "old");
         nameShops(mirror, "new");
         for (String source : List.of("sales", "refunds", "shops")) {
-          run(sql, "ALTER SOURCE %s SET (brokers = '%s')".formatted(source, mirror.kafka.address()));
+          run(
+              sql,
+              "ALTER SOURCE %s SET (brokers = '%s')".formatted(source, mirror.kafka.address()));
           run(sql, "ALTER SOURCE %s RESUME WITH (mirror = 'same_offsets')".formatted(source));
         }
         run(sql, "ALTER SOURCE sales RESUME ARCHIVE");
@@ -95,7 +98,10 @@ class ArchivedRegionTest {
               "id bigint, shop bigint, ts timestamptz, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND",
               "format = 'protobuf', registry = '%s', %ssales'".formatted(registry.url(), archive)));
       run(sql, rig.source("refunds", "id bigint", "format = 'json', " + archive + "refunds'"));
-      run(sql, rig.source("shops", "id bigint PRIMARY KEY, name text", "format = 'json', envelope = 'upsert'"));
+      run(
+          sql,
+          rig.source(
+              "shops", "id bigint PRIMARY KEY, name text", "format = 'json', envelope = 'upsert'"));
       for (var view : VIEWS.entrySet()) {
         run(sql, "CREATE MATERIALIZED VIEW %s %s".formatted(view.getKey(), view.getValue()));
       }
@@ -119,7 +125,9 @@ class ArchivedRegionTest {
       assertThatThrownBy(() -> run(sql, "CREATE MATERIALIZED VIEW v AS TABLE refunds"))
           .hasMessageContaining("archive")
           .hasMessageNotContaining("a-wrong-one");
-      run(sql, "ALTER SOURCE refunds SET (archive_secret_access_key = '%s')".formatted(S3Server.SECRET));
+      run(
+          sql,
+          "ALTER SOURCE refunds SET (archive_secret_access_key = '%s')".formatted(S3Server.SECRET));
       assertThat(Rows.of(sql, "TABLE tidemark.audit_log").toString())
           .doesNotContain(S3Server.SECRET, "a-wrong-one");
 
