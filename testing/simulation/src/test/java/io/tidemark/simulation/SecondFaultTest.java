@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Other workers stand in for a failed one's replicas, so that the next failure stops nothing. */
 class SecondFaultTest {
   private static final String COPIES = "SELECT copies_in_sync FROM tidemark.nodes ORDER BY name";
+  private static final String OBSTACLE = "SELECT detail FROM tidemark.nodes WHERE is_leader";
 
   private final Payments payments = new Payments(new Shape(5, 20, WorkerGroups.GROUPED_FROM, 1));
 
@@ -47,6 +48,23 @@ class SecondFaultTest {
     assertThat(payments.count(0)).contains(6);
     assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes"))
         .containsExactly("60");
+  }
+
+  @Test
+  void theOperatorIsNotToldToStartWorkersThatAreLoading() {
+    Payments split = new Payments(new Shape(7, 8, WorkerGroups.GROUPED_FROM, 2));
+    assertThat(split.pay(0, 1)).isTrue();
+    split.kill(3, 4, 5, 6);
+    split.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(split.query(OBSTACLE)).singleElement().asString().contains("start one of");
+
+    for (int worker = 3; worker < 7; worker++) {
+      split.node(worker).slowLoops("copy"::equals, Duration.ofMinutes(10));
+      split.start(worker);
+    }
+    split.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(split.query(OBSTACLE)).singleElement().asString().contains("are loading");
   }
 
   @Test

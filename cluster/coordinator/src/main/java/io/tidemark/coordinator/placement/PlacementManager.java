@@ -160,9 +160,12 @@ public final class PlacementManager {
       int shard = shards.size();
       ShardPlacement after = rules.survivors(before, holds(holdings, shard, base.epoch()), up);
       if (after == null) {
+        List<NodeId> loading = before.holders().stream().filter(workers::isLoading).toList();
         obstacle =
-            "no running worker holds shard %d at epoch %d; start one of %s with its data"
-                .formatted(shard, base.epoch(), before.inSync());
+            loading.isEmpty()
+                ? "no running worker holds shard %d at epoch %d; start one of %s with its data"
+                    .formatted(shard, base.epoch(), before.inSync())
+                : "%s are loading their copies".formatted(loading);
         return null;
       }
       shards.add(after);
