@@ -55,7 +55,7 @@ public interface Network {
   }
 
   /**
-   * Returns whether this node's own threads have lately waited long for a CPU. Others that share
+   * Returns whether this node's threads have lately waited long for a CPU behind other processes. Nodes that share
    * its processors may then be too starved even to say that they are busy, and their messages may
    * lie unread here. The call also measures, so begin to call it half a second before the answer
    * matters.
