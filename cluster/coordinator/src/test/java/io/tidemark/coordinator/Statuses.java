@@ -9,7 +9,7 @@ import java.util.List;
 
 /** What an idle worker without replicas reports. */
 public final class Statuses {
-  private static final Strain AT_EASE = new Strain(0, 0, 0, 1, 0, false);
+  private static final Strain AT_EASE = new Strain(0, 0, 1, 0, false);
 
   private Statuses() {}
 

@@ -61,7 +61,6 @@ public sealed interface ToCoordinator {
    * How close a worker is to its limits. Each share runs from 0 to about 1.
    *
    * @param busy the share of their time that its lanes work
-   * @param syncing the share of the time that it waits for its disk
    * @param memoryPressure 0 while eviction keeps up, 1 when the budget is used up
    * @param freeDiskShare free bytes, over those and the store's files
    * @param freeDiskBytes how much its tables may still grow
@@ -69,7 +68,6 @@ public sealed interface ToCoordinator {
    */
   record Strain(
       double busy,
-      double syncing,
       double memoryPressure,
       double freeDiskShare,
       long freeDiskBytes,

@@ -306,11 +306,10 @@ public final class WorkerHeartbeats {
     return up().stream()
         .map(node -> status(node).strain())
         .reduce(
-            new Strain(0, 0, 0, 1, Long.MAX_VALUE, false),
+            new Strain(0, 0, 1, Long.MAX_VALUE, false),
             (a, b) ->
                 new Strain(
                     Math.max(a.busy(), b.busy()),
-                    Math.max(a.syncing(), b.syncing()),
                     Math.max(a.memoryPressure(), b.memoryPressure()),
                     Math.min(a.freeDiskShare(), b.freeDiskShare()),
                     Math.min(a.freeDiskBytes(), b.freeDiskBytes()),

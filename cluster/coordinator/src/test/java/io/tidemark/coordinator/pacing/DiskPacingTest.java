@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class DiskPacingTest {
   private static final Set<RelationId> ONE = Set.of(new RelationId(100));
   private static final Set<RelationId> BOTH = Set.of(new RelationId(100), new RelationId(101));
-  private static final Strain ROOMY = new Strain(0, 0, 0, 0.9, 100L << 30, false);
-  private static final Strain SHORT = new Strain(0, 0, 0, 0.2, 8_000_000, false);
+  private static final Strain ROOMY = new Strain(0, 0, 0.9, 100L << 30, false);
+  private static final Strain SHORT = new Strain(0, 0, 0.2, 8_000_000, false);
 
   private final DiskPacing pacing = new DiskPacing();
 

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 /** Reports made-up epochs of one worker to a {@link Steering}, on a clock of its own. */
 final class ModelWorker {
   static final long MILLI = 1_000_000;
-  static final Strain ROOMY = new Strain(0, 0, 0, 1, Long.MAX_VALUE, false);
+  static final Strain ROOMY = new Strain(0, 0, 1, Long.MAX_VALUE, false);
   static final EpochPlan PLAIN = new EpochPlan(new Stamp(1, 1), null, 1000, List.of(), List.of());
 
   final Steering steering = new Steering();

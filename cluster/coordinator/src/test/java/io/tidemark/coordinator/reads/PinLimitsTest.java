@@ -45,7 +45,7 @@ class PinLimitsTest {
   }
 
   private void report(String fault, double freeShare) {
-    Strain strain = new Strain(0, 0, 0, freeShare, 0, false);
+    Strain strain = new Strain(0, 0, freeShare, 0, false);
     workers.accept(
         WORKER, Statuses.of(++sequence, fault, strain, 1, KnownHistory.NONE, false), true);
   }

@@ -187,7 +187,6 @@ public final class StatusReports {
   private ToCoordinator.Strain strain(@Nullable Store store) {
     return new ToCoordinator.Strain(
         utilisation.sample(),
-        0,
         store == null ? 0 : store.pressure(),
         store == null ? 1 : store.freeDiskShare(),
         store == null ? Long.MAX_VALUE : store.freeDiskBytes(),
