@@ -48,6 +48,11 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void theyHoldWhileMachinesHalfWorkBesideDrainsAndLostDisks() {
+    check(Math.ceilDiv(SEEDS, 16), Run::withGrayFaultsAndChanges);
+  }
+
+  @Test
   void theyHoldOnServingNodes() {
     check(Math.ceilDiv(SEEDS, 16), Run::withServingNodes);
   }

@@ -4,7 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.router.Snapshot;
 import io.tidemark.simulation.SimulatedCluster.Shape;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -166,6 +169,110 @@ class GrayFailuresTest {
 
     assertThat(absences.get(1)).isGreaterThan(absences.get(0).plusSeconds(3));
     assertThat(absences.get(2)).isGreaterThan(absences.get(1).plusSeconds(6));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "SLOW_FSYNC", "SLOW_LINKS"})
+  void whileOneMachineLeadsAllShardsCommitsWaitForTheDiskOfOneThatIsOut(GrayFault fault) {
+    start(new Shape(9, 12, WorkerGroups.GROUPED_FROM, 2));
+    strike(fault, 7, 8);
+    nodes.simulation.runFor(ofSeconds(4));
+    loseDisks(5, 6);
+    nodes.simulation.runFor(ofSeconds(8));
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(7, 8);
+    assertThat(nodes.nodesWhere("shards_led > 0")).containsExactly(3, 4);
+
+    assertThat(nodes.pay(0, 3)).isTrue();
+    loseDisks(3, 4);
+    IntStream.of(7, 8).mapToObj(nodes::node).forEach(SimulatedNode::restart);
+    nodes.start(3, 4, 5, 6);
+
+    assertThat(nodes.count(0)).contains(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, STUTTER", "3, SLOW_FSYNC", "3, SLOW_LINKS", "5, HARD_STUTTER", "5, NARROW_LINKS"})
+  void commitsGoOnWhenAnotherNodeLosesItsDiskWhileOneIsOut(int count, GrayFault fault) {
+    start(new Shape(count, 15, WorkerGroups.GROUPED_FROM, 1));
+    strike(fault, count - 1);
+    nodes.simulation.runFor(ofSeconds(6));
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(count - 1);
+    assertThat(nodes.pay(0, 3)).isTrue();
+
+    loseDisks(1);
+
+    assertPaidWithin(ofSeconds(10));
+    assertThat(nodes.count(0)).contains(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aDrainEndsWhileOneIsOut(int drained) {
+    start(FIVE);
+    GrayFault.HARD_STUTTER.strike(
+        nodes.simulation, List.of(nodes.node(4)), nodes.node(4), ofSeconds(60));
+    nodes.simulation.runFor(ofSeconds(4));
+    var _ = nodes.order(NodeVerb.DRAIN_NODES, drained);
+
+    // No replica moves until those of the slow one do.
+    assertFresh(ages(PlacementLimits.REBUILD_AFTER, 0));
+    assertThat(nodes.nodesWhere("state = 'drained'")).containsExactly(drained);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aRestartBesideOneThatIsOutNamesNoOther(int count) {
+    start(new Shape(count, 15, WorkerGroups.GROUPED_FROM, 1));
+    strike(GrayFault.STUTTER, count - 1);
+    nodes.simulation.runFor(ofSeconds(6));
+    nodes.cluster.stop(nodes.node(1));
+
+    assertThat(ages(ofSeconds(14), 0)).allMatch(age -> age < 3000);
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(count - 1);
+  }
+
+  @Test
+  void aWholeZoneIsLeftOut() {
+    start(new Shape(6, 15, WorkerGroups.GROUPED_FROM, 1).inZones(node -> "z" + node % 3));
+    strike(GrayFault.LOSSY_LINKS, 2, 5);
+
+    assertFresh(ages(ofSeconds(15), 0));
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactlyInAnyOrder(2, 5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "SLOW_LINKS", "NARROW_LINKS"})
+  void aSlowServingNodeCostsTheWorkersNothing(GrayFault fault) {
+    start(FIVE.withServing(1));
+    fault.strike(nodes.simulation, List.of(nodes.simulation.nodes().getLast()), nodes.node(0), FAULT);
+
+    assertThat(ages(ofSeconds(10), 0)).allMatch(age -> age < 1000);
+    assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD_STUTTER", "QUARTER_CPU", "SLOW_FSYNC", "SLOW_LINKS"})
+  void afterAPowerCutOnlyTheSlowOneIsLeftOut(GrayFault fault) {
+    start(FIVE);
+    nodes.simulation.nodes().forEach(SimulatedNode::restart);
+    strike(fault, 4);
+    nodes.simulation.runFor(ofSeconds(12));
+
+    assertThat(ages(ofSeconds(8), 0)).allMatch(age -> age < 2000);
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(4);
+  }
+
+  private void loseDisks(int... victims) {
+    for (int victim : victims) {
+      nodes.node(victim).crash();
+      nodes.disk(victim).wipe();
+    }
+  }
+
+  private void assertPaidWithin(Duration limit) {
+    Duration before = nodes.simulation.now();
+    assertThat(nodes.pay(0, 1)).isTrue();
+    assertThat(nodes.simulation.now().minus(before)).isLessThan(limit);
   }
 
   private void start(Shape shape) {

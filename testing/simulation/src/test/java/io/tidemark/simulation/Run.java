@@ -88,6 +88,22 @@ final class Run {
     return play(run);
   }
 
+  /** Does the same beside drains, lost disks and zones. */
+  static Summary withGrayFaultsAndChanges(long seed) {
+    SimulatedCluster.Shape shape =
+        SimulatedCluster.Shape.small(4 + (int) (seed % 3))
+            .inZones(node -> seed % 5 < 2 ? "z" + node % 3 : "");
+    Run run = new Run(seed, shape);
+    run.nemesis.addGrayFaults(shape::machine);
+    if (seed % 2 == 0) {
+      run.nemesis.keepWorkMoving();
+    } else {
+      run.nemesis.loseDisksInTurn();
+    }
+    run.simulation.runFor(Duration.ofSeconds(20));
+    return play(run);
+  }
+
   /** Takes the disk of one node after another, each as soon as the last has caught up. */
   static Summary losingDisksInTurn(long seed) {
     Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
