@@ -68,6 +68,7 @@ class StoredGraphTest {
           "SELECT n, sum(q) FROM generate_series(0, 99) n LEFT JOIN e ON k = n GROUP BY n";
       case LOGGED_WINDOWS -> "SELECT k, lag(q) OVER (PARTITION BY k ORDER BY at) FROM e";
       case SORTED_RUNS -> throw new AssertionError("only indexes have them");
+      case SERVED_ROWS -> throw new AssertionError("it shapes only replacements");
       case LASTING_EXTREMES -> "SELECT max(n) FROM (SELECT k, count(*) n FROM e GROUP BY k) s";
       case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
@@ -94,7 +95,7 @@ class StoredGraphTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Optimization.class, mode = EnumSource.Mode.EXCLUDE, names = "SORTED_RUNS")
+  @EnumSource(value = Optimization.class, mode = EnumSource.Mode.EXCLUDE, names = {"SORTED_RUNS", "SERVED_ROWS"})
   void aViewGoesOnAndKeepsItsStateWhenTheCompilerLearnsAnOptimization(Optimization learnt) {
     String view =
         learnt == Optimization.LOGGED_WINDOWS

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Which of a store's replicas have ever had rows of each table, and when each table last changed in
@@ -19,11 +20,22 @@ public final class TableDirectory {
   /** Earlier epochs may have tables that have been forgotten. */
   private final AtomicLong completeFrom = new AtomicLong();
 
+  private final Predicate<TableId> isKept;
+
   private static final class Entry {
     /** Replaced and never changed, since all lanes read it in every epoch. */
     volatile BitSet shards = new BitSet();
 
     volatile long changedEpoch;
+  }
+
+  public TableDirectory() {
+    this(_ -> true);
+  }
+
+  /** Takes the tables whose changes the store keeps. Any shard may have rows of the others. */
+  public TableDirectory(Predicate<TableId> isKept) {
+    this.isKept = isKept;
   }
 
   /**
@@ -69,7 +81,7 @@ public final class TableDirectory {
       return;
     }
     Entry entry = entries.get(table);
-    if (epoch < completeFrom.get()) {
+    if (epoch < completeFrom.get() || !isKept.test(table)) {
       shards.set(0, shardCount);
     } else if (entry != null) {
       shards.or(entry.shards);

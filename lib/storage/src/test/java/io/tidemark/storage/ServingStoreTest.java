@@ -10,6 +10,7 @@ import io.tidemark.storage.node.Stores;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Stamp;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,9 @@ class ServingStoreTest extends StoreStory {
     assertThat(serving.usage().logBytes()).isLessThan(1000);
     assertThatThrownBy(() -> Rows.get(reader, PRICES, "item 1")).isInstanceOf(SqlException.class);
     assertThatThrownBy(() -> Rows.scan(reader, PRICES)).isInstanceOf(SqlException.class);
+    BitSet scanned = new BitSet();
+    serving.directory().addShardsWith(PRICES, replica.head().epoch(), 1, scanned);
+    assertThat(scanned.stream()).as("the shards that a scan visits").containsExactly(0);
   }
 
   @ParameterizedTest

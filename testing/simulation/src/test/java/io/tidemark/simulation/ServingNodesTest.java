@@ -32,6 +32,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a serving node costs the workers, and what it keeps for its own clients. */
 class ServingNodesTest {
@@ -284,6 +286,36 @@ class ServingNodesTest {
   private boolean feedsServingNode(SimulatedNetwork.Envelope sent) {
     return sent.to().equals(serving.id())
         && (sent.channel() == Channel.FEED || sent.channel() == Channel.COPY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT payer, count(*) AS n FROM wires GROUP BY payer ORDER BY n DESC, payer LIMIT 900",
+        "SELECT n, count(*) FROM (SELECT payer, count(*) AS n FROM wires GROUP BY payer) s GROUP BY n"
+      })
+  void aReplacementThatEndsAtAnOperatorWhichItKeepsHasItsRows(String before) {
+    await(gateway().define("CREATE MATERIALIZED VIEW paid AS " + before));
+    bank.logs.get("wires").expireAll();
+    await(gateway().define("CREATE OR REPLACE MATERIALIZED VIEW paid AS SELECT payer, count(*) AS n FROM wires GROUP BY payer"));
+    runFor(2);
+    bank.logs.get("wires").stallReaders(true);
+    runFor(1);
+
+    for (String sql : List.of("SELECT * FROM paid", "SELECT * FROM paid WHERE payer = 0")) {
+      assertThat(rows(served(), sql)).isNotEmpty().isEqualTo(rows(gateway(), sql));
+    }
+  }
+
+  @Test
+  void aReplacementWhoseColumnsCanFailThereIsRefusedAndNotFoundEmpty() {
+    String paid = "MATERIALIZED VIEW paid AS SELECT payer, 6 / count(*) AS n FROM wires GROUP BY payer";
+    await(gateway().define("CREATE " + paid + " ORDER BY n, payer LIMIT 900"));
+    await(gateway().define("CREATE OR REPLACE " + paid));
+
+    assertThat(rows(gateway(), "SELECT * FROM paid")).isNotEmpty();
+    assertThatThrownBy(() -> rows(served(), "SELECT * FROM paid"))
+        .hasMessageContaining("connect to another gateway");
   }
 
   private void produce() {

@@ -163,21 +163,35 @@ public final class ViewCompiler {
   }
 
   private Output materialized(List<Edge> rows) {
+    int last = nodes.size() - 1;
+    boolean lastMayHoldRows =
+        rows.size() == 1
+            && rows.getFirst().origin() instanceof Edge.Upstream
+            && !mustStoreApart(last, rows.getFirst().pipeline());
     // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
-    if (!SkippedRows.areKept(view)
-        && rows.size() == 1
-        && rows.getFirst().origin() instanceof Edge.Upstream
-        && !finalities.closing().contains(nodes.size() - 1)
+    if (lastMayHoldRows
+        && !SkippedRows.areKept(view)
+        && !finalities.closing().contains(last)
         && nodes.getLast() instanceof OperatorNode.Grouping grouping) {
       return storedIn(grouping, rows.getFirst().pipeline());
     }
-    if (rows.size() == 1
-        && rows.getFirst().origin() instanceof Edge.Upstream
+    if (lastMayHoldRows
         && nodes.getLast() instanceof OperatorNode.SmallTopN listing
         && showsItsLists(listing, rows.getFirst().pipeline())) {
       return storedIn(listing, rows.getFirst());
     }
     return storedApart(rows, view.plan(), (key, input) -> key.forResult(view, input));
+  }
+
+  /**
+   * Serving nodes lack a kept node's table unless it was a view's. A column that can fail stays
+   * with its node even so, since stored apart it would also fail the readers of the other columns.
+   */
+  private boolean mustStoreApart(int node, Pipeline output) {
+    return uses(Optimization.SERVED_ROWS)
+        && tables.areKept(node)
+        && !tables.heldRows(node)
+        && output.expressions().noneMatch(ReuseErrorMasking::canFail);
   }
 
   /**

@@ -41,7 +41,13 @@ public enum Optimization {
   SORTED_RUNS,
 
   /** Keeps no set of values for a minimum or maximum that no retraction can worsen. */
-  LASTING_EXTREMES;
+  LASTING_EXTREMES,
+
+  /**
+   * Stores a view's rows apart from a kept operator that was not its version's last. Serving nodes
+   * have nothing of such an operator.
+   */
+  SERVED_ROWS;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

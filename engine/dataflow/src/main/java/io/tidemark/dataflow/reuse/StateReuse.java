@@ -269,10 +269,14 @@ public final class StateReuse {
     }
     RightSides.fit(view.plan(), oldPlan, catalog.suspended().containsKey(old.id()), disarming)
         .ifPresent(fits::add);
+    List<Optimization> oldOptimizations =
+        Optimization.ALL.stream()
+            .filter(each -> each == Optimization.SERVED_ROWS || oldGraph.optimizations().contains(each))
+            .toList();
     List<Style> styles =
         Stream.of(
                 new Style(view.layoutVersion(), Optimization.ALL),
-                new Style(old.layoutVersion(), oldGraph.optimizations()))
+                new Style(old.layoutVersion(), oldOptimizations))
             .distinct()
             .toList();
     for (PlanFitter.Fit fit : fits) {

@@ -40,7 +40,7 @@ final class NodeStore implements Store {
   private static final int MAX_LOADERS = 6;
 
   final Budget budget;
-  private final TableDirectory directory = new TableDirectory();
+  private final TableDirectory directory;
   final NodeFiles files;
   final Checkpointer checkpointer;
   final Evictor evictor;
@@ -67,6 +67,7 @@ final class NodeStore implements Store {
     Platform platform = opener.platform;
     StoreLimits limits = opener.limits;
     isServed = opener.isServed;
+    directory = isServed == null ? new TableDirectory() : new TableDirectory(isServed);
     logLoop = opener.loop("store-log");
     bulkLoop = opener.bulkLoop("store-compactor");
     budget = new Budget(limits.memoryBytes());
