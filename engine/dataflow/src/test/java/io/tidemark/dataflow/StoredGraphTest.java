@@ -95,7 +95,10 @@ class StoredGraphTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Optimization.class, mode = EnumSource.Mode.EXCLUDE, names = {"SORTED_RUNS", "SERVED_ROWS"})
+  @EnumSource(
+      value = Optimization.class,
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"SORTED_RUNS", "SERVED_ROWS"})
   void aViewGoesOnAndKeepsItsStateWhenTheCompilerLearnsAnOptimization(Optimization learnt) {
     String view =
         learnt == Optimization.LOGGED_WINDOWS

@@ -55,10 +55,10 @@ public interface Network {
   }
 
   /**
-   * Returns whether this node's threads have lately waited long for a CPU behind other processes. Nodes that share
-   * its processors may then be too starved even to say that they are busy, and their messages may
-   * lie unread here. The call also measures, so begin to call it half a second before the answer
-   * matters.
+   * Returns whether this node's threads have lately waited long for a CPU behind other processes.
+   * Nodes that share its processors may then be too starved even to say that they are busy, and
+   * their messages may lie unread here. The call also measures, so begin to call it half a second
+   * before the answer matters.
    */
   default boolean isShortOfCpu() {
     return false;

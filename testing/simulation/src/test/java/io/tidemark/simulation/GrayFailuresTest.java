@@ -244,7 +244,8 @@ class GrayFailuresTest {
   @EnumSource(names = {"HARD_STUTTER", "SLOW_LINKS", "NARROW_LINKS"})
   void aSlowServingNodeCostsTheWorkersNothing(GrayFault fault) {
     start(FIVE.withServing(1));
-    fault.strike(nodes.simulation, List.of(nodes.simulation.nodes().getLast()), nodes.node(0), FAULT);
+    fault.strike(
+        nodes.simulation, List.of(nodes.simulation.nodes().getLast()), nodes.node(0), FAULT);
 
     assertThat(ages(ofSeconds(10), 0)).allMatch(age -> age < 1000);
     assertThat(nodes.query(TWO_COPIES)).containsExactly("0");

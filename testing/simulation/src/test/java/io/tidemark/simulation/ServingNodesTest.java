@@ -297,7 +297,10 @@ class ServingNodesTest {
   void aReplacementThatEndsAtAnOperatorWhichItKeepsHasItsRows(String before) {
     await(gateway().define("CREATE MATERIALIZED VIEW paid AS " + before));
     bank.logs.get("wires").expireAll();
-    await(gateway().define("CREATE OR REPLACE MATERIALIZED VIEW paid AS SELECT payer, count(*) AS n FROM wires GROUP BY payer"));
+    await(
+        gateway()
+            .define(
+                "CREATE OR REPLACE MATERIALIZED VIEW paid AS SELECT payer, count(*) AS n FROM wires GROUP BY payer"));
     runFor(2);
     bank.logs.get("wires").stallReaders(true);
     runFor(1);
@@ -309,7 +312,8 @@ class ServingNodesTest {
 
   @Test
   void aReplacementWhoseColumnsCanFailThereIsRefusedAndNotFoundEmpty() {
-    String paid = "MATERIALIZED VIEW paid AS SELECT payer, 6 / count(*) AS n FROM wires GROUP BY payer";
+    String paid =
+        "MATERIALIZED VIEW paid AS SELECT payer, 6 / count(*) AS n FROM wires GROUP BY payer";
     await(gateway().define("CREATE " + paid + " ORDER BY n, payer LIMIT 900"));
     await(gateway().define("CREATE OR REPLACE " + paid));
 

@@ -271,7 +271,8 @@ public final class StateReuse {
         .ifPresent(fits::add);
     List<Optimization> oldOptimizations =
         Optimization.ALL.stream()
-            .filter(each -> each == Optimization.SERVED_ROWS || oldGraph.optimizations().contains(each))
+            .filter(
+                each -> each == Optimization.SERVED_ROWS || oldGraph.optimizations().contains(each))
             .toList();
     List<Style> styles =
         Stream.of(

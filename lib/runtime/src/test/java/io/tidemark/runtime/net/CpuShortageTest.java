@@ -9,7 +9,8 @@ class CpuShortageTest {
   private long waitedMillis = 60_000;
   private long ranMillis;
   private final CpuShortage shortage =
-      new CpuShortage(() -> nowMillis * 1_000_000, () -> waitedMillis * 1_000_000, () -> ranMillis * 1_000_000);
+      new CpuShortage(
+          () -> nowMillis * 1_000_000, () -> waitedMillis * 1_000_000, () -> ranMillis * 1_000_000);
 
   @Test
   void onlyLongWaitsOfLateCountAndThoseForAFewSeconds() {
