@@ -7,6 +7,7 @@ import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.text.Zone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -251,6 +252,50 @@ class LoggedWindowsTest {
       }
     }
     assertThat(logged.hasTrees()).isFalse();
+    assertThat(logged.output.equals(trees.output)).isTrue();
+  }
+
+  /** The move takes many epochs, of which some are lost. A new leader has no index to go on with. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void anIndexThatOutgrowsItsMemoryServesUntilTheTreesAreReady(int seed) {
+    random.setSeed(seed * 31L);
+    windows.keys = 2000;
+    String query = List.of(COUNT, LAG, AS_OF, RUNNING).get(seed % 4);
+    boolean changesLeader = seed % 3 == 0;
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    Budget budget = new Budget(40 << 20);
+    LeaderMemory others = new LeaderMemory(budget);
+    logged.shard.moveTo(budget);
+    logged.limit(64 << 10, 1 << 30);
+    int movingEpochs = 0;
+    int now = 0;
+    for (; now == 0 || logged.indexBytes() > 0 || logged.isBehind; now++) {
+      while (now == 100 && others.roomBytes() > others.limitBytes() / 16) {
+        others.allocate(64 << 10);
+      }
+      List<Event> a = events(movingEpochs == 0 ? 60 : 10, now, 4);
+      List<Event> b = events(2, now, 4);
+      if (movingEpochs > 0 && random.nextInt(4) == 0) {
+        logged.process(events(10, now, 4), b, 0, now / 4);
+        logged.rollBack(1);
+      }
+      if (changesLeader && movingEpochs == 2) {
+        logged.shard.moveTo(budget);
+      }
+      logged.process(a, b, 0, now / 4);
+      trees.process(a, b, 0, NONE);
+      movingEpochs += logged.hasTrees() ? 1 : 0;
+      assertThat(logged.isBehind && !changesLeader).isFalse();
+    }
+    others.clear();
+    List<Event> late = events(300, now / 4, now);
+    logged.limit(1 << 30, 1 << 30);
+    logged.process(late, late, 0, NONE);
+    trees.process(late, late, 0, NONE);
+
+    assertThat(movingEpochs).isGreaterThan(3);
     assertThat(logged.output.equals(trees.output)).isTrue();
   }
 

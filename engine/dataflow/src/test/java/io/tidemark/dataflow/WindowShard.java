@@ -120,7 +120,7 @@ final class WindowShard implements ShardWriter {
         isLogged
             ? logged.process(
                 records,
-                new LoggedWindow.Turn(this, ++epoch, micros(now), micros(watermark), this::take))
+                new LoggedWindow.Turn(0, this, ++epoch, micros(now), micros(watermark), this::take))
             : trees.process(records, isBehind, Long.MIN_VALUE, this, this::take);
     scheduler.leave();
   }

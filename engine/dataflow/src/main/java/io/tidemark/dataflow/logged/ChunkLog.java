@@ -26,7 +26,7 @@ final class ChunkLog {
       2 + 12 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
   private static final List<Home> HOMES = List.of(Home.values());
 
-  /** Where a shard's rows are. Input waits while they are on their way. */
+  /** Where a shard's rows are. While they are on their way, input waits unless an index is left. */
   enum Home {
     LOG,
     TO_TREES,

@@ -1,8 +1,10 @@
 package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.logged.ChunkLog.Home;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a log its index. If their tokens differ, epochs were lost and are undone, or else a new
@@ -11,12 +13,21 @@ import io.tidemark.types.BytesVector;
 record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) {
   private static final int STEP_BYTES = 4 * Chunks.CHUNK_BYTES;
 
-  /** Returns an index that goes with the log, but may not be complete. */
-  WindowIndex indexIn(LeaderMemory memory) {
-    if (memory.content instanceof WindowIndex index && !index.isChanging && catchUp(index)) {
+  /**
+   * Returns an index that goes with the log, but may not be complete. A move to the trees uses the
+   * chunks up, so then there is one only if it was complete before.
+   */
+  @Nullable WindowIndex indexIn(LeaderMemory memory) {
+    if (memory.content instanceof WindowIndex index
+        && (log.home == Home.LOG || (log.home == Home.TO_TREES && index.isComplete()))
+        && !index.isChanging
+        && catchUp(index)) {
       return index;
     }
     memory.clear();
+    if (log.home != Home.LOG) {
+      return null;
+    }
     WindowIndex index = new WindowIndex(memory, shape, log);
     memory.content = index;
     return index;

@@ -65,7 +65,7 @@ public final class LoggedWindow {
    * @param watermark before which no row comes now or after any rollback, or the least long
    */
   public record Turn(
-      ShardWriter state, long epoch, long timeMicros, long watermark, Consumer<Batch> output) {}
+      int shard, ShardWriter state, long epoch, long timeMicros, long watermark, Consumer<Batch> output) {}
 
   /**
    * Makes an operator for one lane.
@@ -117,16 +117,17 @@ public final class LoggedWindow {
   }
 
   private void run(Records input, int turnRows, Turn turn, LeaderMemory memory) {
-    if (log.home == Home.TREES) {
+    WindowIndex index = keeper.indexIn(memory);
+    if (index != null) {
+      runLog(input, turn, index, memory);
+      if (index.isGivenUp || log.isEmpty()) {
+        memory.clear();
+      }
+    } else if (log.home == Home.TREES) {
       runTrees(input, turnRows, turn);
       moves.considerReturn(turn, memory, keeper);
-    } else if (log.home == Home.LOG) {
-      runLog(input, turn, memory);
     } else {
       putOff(input, 0);
-    }
-    if (log.home != Home.LOG || log.isEmpty()) {
-      memory.clear();
     }
   }
 
@@ -146,15 +147,14 @@ public final class LoggedWindow {
     }
   }
 
-  private void runLog(Records input, Turn turn, LeaderMemory memory) {
-    WindowIndex index = keeper.indexIn(memory);
+  private void runLog(Records input, Turn turn, WindowIndex index, LeaderMemory memory) {
     index.isChanging = true;
     index.enter(turn.epoch);
     index.watermark = Math.max(index.watermark, turn.watermark);
     if (!keeper.build(index, memory, building) || (input.size() > 0 && memory.roomBytes() < 0)) {
-      moves.leaveLog(turn);
+      giveUp(index, turn);
     }
-    if (log.home != Home.LOG || !index.isComplete()) {
+    if (index.isGivenUp || !index.isComplete()) {
       putOff(input, 0);
       index.isChanging = false;
       return;
@@ -166,11 +166,17 @@ public final class LoggedWindow {
       results.begin(index.scales, turn.output);
       rows = addAll(input, turn, index, memory);
       results.flush();
+      moves.leaveIfCrowded(turn, memory);
     }
     if (log.home == Home.LOG) {
       cleaner.clean(log, index, rows, cleaning);
     }
     index.isChanging = false;
+  }
+
+  private void giveUp(WindowIndex index, Turn turn) {
+    index.isGivenUp = true;
+    moves.leaveLog(turn);
   }
 
   /** Takes rows in the order in which they came, and returns about how many. */
@@ -201,7 +207,7 @@ public final class LoggedWindow {
               && arrivals.read(step.keys)
               && arrivals.measure(index.scales);
       if (!suits) {
-        moves.leaveLog(turn);
+        giveUp(index, turn);
         putOff(input, from);
         return false;
       }
@@ -240,7 +246,7 @@ public final class LoggedWindow {
     for (boolean goesOn = true; goesOn && done < arrivals.groupCount; done++) {
       indexer.fetch(done);
       if (!indexer.add(index, done, maxBytes)) {
-        moves.leaveLog(turn);
+        giveUp(index, turn);
         break;
       }
       goesOn = results.unpaidBytes() + indexer.workedSlots < UNPAID_BYTES || pay();

@@ -35,6 +35,9 @@ record Moves(
   /** About how much larger an index is than the stored trees with its rows. */
   private static final int INDEX_GROWTH = 3;
 
+  /** Its multiples spread evenly between whole numbers. */
+  private static final double GOLDEN_SECTION = (Math.sqrt(5) - 1) / 2;
+
   void feedTrees(Records rows, LoggedWindow.Turn turn) {
     // The rows before this may rest on carries, and can never be computed again.
     log.horizon = shape.isRunning ? Math.max(log.horizon, turn.watermark()) : Long.MIN_VALUE;
@@ -42,7 +45,21 @@ record Moves(
         trees.process(rows, log.treesAreBehind, turn.watermark(), turn.state(), turn.output());
   }
 
+  /**
+   * Leaves while the index can still serve the input, so that no read is refused. Memory is freed
+   * only afterwards, so each shard has its own mark in the last eighth, or all would leave.
+   */
+  void leaveIfCrowded(LoggedWindow.Turn turn, LeaderMemory memory) {
+    double mark = (turn.shard() + 1) * GOLDEN_SECTION % 1;
+    if (memory.roomBytes() < mark * memory.limitBytes() / 8) {
+      leaveLog(turn);
+    }
+  }
+
   void leaveLog(LoggedWindow.Turn turn) {
+    if (log.home != Home.LOG) {
+      return;
+    }
     boolean hasLasted = turn.timeMicros() - log.movedMicros > 4 * log.stayMicros;
     // The token's bits spread the shards' returns, so that each sees what memory the others took.
     long least = LEAST_STAY_MICROS + Math.floorMod(log.token, LEAST_STAY_MICROS);

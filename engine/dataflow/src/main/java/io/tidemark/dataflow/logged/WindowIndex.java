@@ -44,6 +44,9 @@ final class WindowIndex {
   /** Set during a turn. It stays set if that fails halfway. */
   boolean isChanging;
 
+  /** Whether it has met what it cannot take, and is to be freed. */
+  boolean isGivenUp;
+
   /** The chunks from which it is built, and the first of each queue that it still lacks. */
   final Origin origin;
 

@@ -70,6 +70,7 @@ public final class WindowRunner implements NodeRunner {
             : logged.process(
                 inputs.getFirst(),
                 new LoggedWindow.Turn(
+                    turn.shard(),
                     turn.state(),
                     turn.epoch().number(),
                     turn.timeMicros(),
