@@ -255,7 +255,9 @@ class LoggedWindowsTest {
     assertThat(logged.output.equals(trees.output)).isTrue();
   }
 
-  /** The move takes many epochs, of which some are lost. A new leader has no index to go on with. */
+  /**
+   * The move takes many epochs, of which some are lost. A new leader has no index to go on with.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void anIndexThatOutgrowsItsMemoryServesUntilTheTreesAreReady(int seed) {

@@ -65,7 +65,12 @@ public final class LoggedWindow {
    * @param watermark before which no row comes now or after any rollback, or the least long
    */
   public record Turn(
-      int shard, ShardWriter state, long epoch, long timeMicros, long watermark, Consumer<Batch> output) {}
+      int shard,
+      ShardWriter state,
+      long epoch,
+      long timeMicros,
+      long watermark,
+      Consumer<Batch> output) {}
 
   /**
    * Makes an operator for one lane.
