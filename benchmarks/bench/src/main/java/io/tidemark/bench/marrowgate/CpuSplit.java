@@ -73,7 +73,11 @@ record CpuSplit(String engine, String serving, String others) {
   private void moveTo(String cpus) {
     if (!others.isEmpty()) {
       String pid = Long.toString(ProcessHandle.current().pid());
-      Commands.run("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, pid).checkedOutput();
+      String[] taskset = {"taskset", "--all-tasks", "--cpu-list", "--pid", cpus, pid};
+      // It gives up at a thread that ends while it goes through them.
+      if (Commands.run(taskset).status() != 0) {
+        Commands.run(taskset).checkedOutput();
+      }
     }
   }
 }
