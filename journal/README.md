@@ -40,15 +40,16 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Starting points](starting-points.md) | Barriers cut the stream into epochs, queries read those epochs, and state lives in warm replicas rather than an object store. |
 | [Committing an epoch](commit-and-recovery.md) | One Raft record commits an epoch once its replicas are on disk, and a failure starts a new generation from the last commit. |
 | [Keeping epochs rising](rising-epochs.md) | A gateway confirms its epoch with a majority of the coordinators for each batch of queries, and trusts no clock. |
-| [How long an epoch is](epoch-length.md) | An epoch lasts 80 ms, and longer while the cluster trails. |
+| [How long an epoch is](epoch-length.md) | Why 80 ms, and the loop that once made it longer. |
 | [What an idle epoch costs](idle-epochs.md) | An epoch costs only what changed, and a quiet cluster rests. |
 | [The state of a relation](relation-states.md) | Each epoch counts typed states, and no behaviour goes by a message's text. |
 | [Views that fall behind alone](falling-behind.md) | A view that would hold others back has its input stored, and takes it in the time that they leave. |
 | [Critical sources go first](critical-sources.md) | Each lane keeps room for what the sources of critical views lately needed. |
-| [How much time views get to catch up](catching-up.md) | Views that are behind get equal shares of the time that events leave. |
+| [How much time views get to catch up](catching-up.md) | The loop that once shared the time which events leave. |
 | [Opening hundreds of sources](opening-sources.md) | Topics share threads and requests, and a busy voter causes no election. |
 | [Hundreds of views](many-views.md) | Views share their replays and filters, and each of many slices of a source lies in one band of shards. |
 | [One scheduler](scheduler.md) | An epoch has one deadline and each view one account, and work gives way by its priority. |
+| [Steering by prices](steering-by-prices.md) | One function turns measured prices into an epoch's size, length and shares. |
 | [Bounding epochs in a backlog](backlogs.md) | Each epoch has a budget of events, and sources once advanced together by record time. |
 | [Sources meet by arrival](sources-meet-by-arrival.md) | A view over several sources is served only at offsets that the leader saw together. |
 | [Pacing a backlog by cuts](pacing-by-cuts.md) | Epochs in a backlog end exactly on those offsets. |
@@ -82,6 +83,11 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [A thousand workers](a-thousand-workers.md) | On 100 machines they first took a third of the events. With bounded peers and a window that grows they take all, but trail by 1 to 4 s. |
 | [Backlogs and false failures](backlogs-and-false-failures.md) | A second round through more relays bounds a worker's peers, and five causes of needless rollbacks are gone. Not yet run on 1,000. |
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
+| [Leaving out a machine that half works](leaving-out.md) | Standstills, late fsyncs and late pings are judged against the median. Work never counts. |
+| [A lasting trace of epochs](tracing-epochs.md) | Workers report when they ended each step, and a table shows the median and the last. |
+| [Rankings without lockstep](rankings-without-lockstep.md) | The shared threshold changes only in some epochs, and each shard seals after its own last stage. |
+| [Shorter routes](shorter-routes.md) | Only readers end stage 0, and epochs of larger clusters are longer. |
+| [Sixteen nodes of one core](runs/sixteen-nodes.md) | Where their extra cores go, and the questions that are left for many machines. |
 
 ## Storage
 
@@ -115,6 +121,10 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Joins and extremes that store less](cheaper-joins.md) | A join reads an aggregate's own table, and `min` and `max` use a hash trie. |
 | [Ranking in place, and panes](ranking-in-place.md) | A ranking reads groups from its aggregate, and a hopping window copies sums rather than events. |
 | [Indexes](indexes.md) | An index is a hidden view. |
+| [Indexes as sorted runs](sorted-runs.md) | An epoch's changes are sorted into pages, which merge a bounded part at a time. |
+| [Windows whose log is their state](logged-windows.md) | Replicas store chunks of the input, and only the leader has an index. |
+| [Maxima that cannot fall](lasting-extremes.md) | The planner infers them, and they keep no set of values. |
+| [Shipping the rows of sketches](shipping-sketches.md) | A lane's partial sketch is larger than its rows. |
 
 ## Changing a view
 
@@ -129,6 +139,10 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [When a view may move to another source](moves-between-sources.md) | Only if that has read all of the same log, with no hole and no further rejection. |
 | [Comparing an upsert source's keys with its topic](comparing-keys.md) | It finds deletes that the topic's settings would have excused, but proves no gap harmless. |
 | [Which gaps stop a source](gaps.md) | Every offset that was not read does, unless it is known to have held nothing that a view needs. |
+| [The archive](archive.md) | A second reader follows the committed offsets, and a replay reads its files before Kafka. |
+| [The archive's files](archive-files.md) | Parquet without Hadoop, and what it costs. |
+| [Following a mirror](following-a-mirror.md) | A source goes on at the same offsets once the last records that it counted compare equal. |
+| [Whose records a replay reads](whose-records.md) | A replay must not take another history's records from the archive. |
 
 ## SQL and writes
 
@@ -206,6 +220,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Shedding a spike](shedding-spikes.md) | Only what exceeds twice the usual rate is refused early. |
 | [Who is refused in a spike](fair-shedding.md) | What each session usually asks goes first. |
 | [Point queries across nodes](remote-point-reads.md) | A round asks few workers, and small rounds wait longer. |
+| [Reads avoid a slow replica](slow-replicas.md) | A second replica is asked after a few times the usual latency, and a slow gateway is not ready. |
 | [Reading ahead](reading-ahead.md) | A short query is read while its epoch is confirmed. |
 | [Containing one input](containing-failures.md) | A row, a write, a view and a session each have a limit, and a view that keeps failing is suspended. |
 | [Bursts of output](bounding-bursts.md) | An operator with far more work than input does a bounded part in each epoch. |
@@ -222,6 +237,9 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | --- | --- |
 | [Credentials, users and TLS](security.md) | All nodes share one certificate, and users live in the catalog. |
 | [Rights to read](rights-to-read.md) | A new user reads nothing, and every run of a plan is checked against the newest grants. |
+| [Teams](teams.md) | One authorizer follows PostgreSQL's rights, and a plan's key has the search path. |
+| [The audit log](audit-log.md) | It lives in the coordinators' state, and is bounded. |
+| [One command for a node](one-command-for-a-node.md) | A coordinator with an empty folder asks the others before it founds a cluster. |
 | [Costs and incidents](costs-and-incidents.md) | Workers' totals come with their reports on storage, and the leader logs incidents. |
 | [The console](console.md) | Each run of the query box stands by itself, and Netty serves the port. |
 | [The launcher](launcher.md) | Each version of the sources is built in its own copy, and a node's size picks its JVM options. |
@@ -235,6 +253,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md) and [the typed catalog](runs/tested-typed-catalog.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
 | [The strictness of changed tests](runs/strictness-of-changed-tests.md) | Which tests and sentences of the manual had become weaker, and were restored. |
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
+| [The checker of order and gray failures](runs/checker-of-order-and-gray-failures.md) | It has windows, indexes, leaderboards, archives and machines that half work. |
 | [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
 | [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
 | [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |

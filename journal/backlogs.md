@@ -3,9 +3,8 @@
 **Problem.** After an outage, hours of events wait in Kafka. Read at full speed they would make one enormous epoch. A quiet topic would also
 finish long before a busy one, so that sold items would show as in stock.
 
-**Today.** The leading coordinator gives each epoch a budget of events, which it adjusts so that the epoch's work takes about 0.4 s. While a
-source is behind, each epoch also has a latest record time, so sources that meet in a view advance through their backlogs together. This
-page calls that time the *horizon*; it has nothing to do with a replica's horizon in the store.
+**Today** an epoch's budget of events follows from [measured prices](steering-by-prices.md), and sources advance together [by cuts](pacing-by-cuts.md). The design on this page adjusted the budget towards 0.4 s of work, and gave each epoch of a backlog
+a latest record time. It calls that time the *horizon*, which has nothing to do with a replica's horizon in the store.
 
 ## Size
 

@@ -2,8 +2,7 @@
 
 **Problem.** At full size, the windows of the fraud rules [stayed behind](window-costs.md#behind-a-window-costs-more) while cores were idle.
 
-**Today** each paced view may have the CPU time of the costliest, scaled so that an epoch's work takes three quarters of what its events are sized for. Workers stop at half of the deadline,
-and epochs stay open for up to the whole of it. **This was not measured at full size.**
+**Today** the shares of paced views follow from [measured prices](steering-by-prices.md). The loop on this page gave each the CPU time of the costliest, scaled so that an epoch's work took three quarters of what its events were sized for. It was not measured at full size.
 
 ## What limited them
 

@@ -3,8 +3,7 @@
 **Problem.** A longer epoch writes a key that changes often only once, and spreads its barriers and fsyncs over more events. A shorter one
 shows events sooner. The main job should keep its freshness p99 within 200 ms, on as little CPU as it can.
 
-**Today.** An epoch lasts 80 ms while the cluster keeps up, and up to 200 ms while commits are slow. It lasts 200 ms when sources trail,
-400 ms in a deep backlog, and up to 5 s [at rest](idle-epochs.md). At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both
+**Today** the length follows from [measured prices](steering-by-prices.md). It is at least 80 ms, [more in larger clusters](shorter-routes.md), and up to 5 s [at rest](idle-epochs.md). At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both
 gave a worse p99 than the better of two runs at 80 ms, and neither took less CPU. Those runs also missed the goal of 200 ms.
 
 ## How it was measured
