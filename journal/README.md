@@ -274,6 +274,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | Page | What was decided or shown |
 | --- | --- |
 | [Where the time goes](runs/where-the-time-goes.md) | The main job takes 2.5 times the least CPU time, and its slowest epochs coincide with scans. |
+| [After the redesigns](runs/after-the-redesigns.md) | The main job beside 0.5.0, and the fraud rules at the full load on 12 cores. |
 | [The main job after 0.5.0](runs/main-job-after-0.5.0.md) | The cuts and the new types add no CPU time that stands out. |
 | [Performance up to 0.5.0](runs/performance-up-to-0.5.0.md) | The figures that that release published. |
 | [What the foundations cost](runs/cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
