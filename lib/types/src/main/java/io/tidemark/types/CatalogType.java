@@ -17,7 +17,12 @@ public enum CatalogType {
   REGROLE(4096),
   REGTYPE(2206),
   /** A smallint array whose subscripts start at 0, and whose text has spaces and no braces. */
-  INT2VECTOR(22);
+  INT2VECTOR(22),
+  /** A text array that is declared as {@code name[]}, which some drivers hand over unparsed. */
+  NAMES(1003);
+
+  /** The id of PostgreSQL's type {@code name}, which only arrays are declared to hold. */
+  public static final int NAME_OID = 19;
 
   private final int mark;
 
@@ -26,13 +31,20 @@ public enum CatalogType {
   }
 
   public SqlType type() {
-    return this == INT2VECTOR
-        ? new SqlType(SqlType.Kind.ARRAY, mark, SqlType.ANY, SqlType.SMALLINT)
-        : new SqlType(SqlType.Kind.INTEGER, mark, SqlType.ANY, null);
+    return switch (this) {
+      case INT2VECTOR -> new SqlType(SqlType.Kind.ARRAY, mark, SqlType.ANY, SqlType.SMALLINT);
+      case NAMES -> new SqlType(SqlType.Kind.ARRAY, mark, SqlType.ANY, SqlType.TEXT);
+      default -> new SqlType(SqlType.Kind.INTEGER, mark, SqlType.ANY, null);
+    };
+  }
+
+  /** Returns whether a type is this one. */
+  public boolean is(SqlType type) {
+    return type.precision() == mark && type.equals(type());
   }
 
   public String sqlName() {
-    return name().toLowerCase(Locale.ROOT);
+    return this == NAMES ? "_name" : name().toLowerCase(Locale.ROOT);
   }
 
   public static Optional<CatalogType> named(String name) {

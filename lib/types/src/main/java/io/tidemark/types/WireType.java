@@ -77,7 +77,11 @@ public enum WireType {
   }
 
   public static int oidOf(SqlType type) {
-    return type.element() == null ? of(type).oid : of(type.element()).arrayOid;
+    if (type.element() == null) {
+      return of(type).oid;
+    }
+    // The mark of one of the catalog's arrays is its id.
+    return type.precision() == SqlType.ANY ? of(type.element()).arrayOid : type.precision();
   }
 
   /** Returns the size of each value in binary format, or -1 if it varies. */

@@ -62,6 +62,9 @@ public final class Executions {
             Reads.open(session, planning, SessionCalls.withReadings(session, planning, parameters)),
             writer);
       }
+      case Statement.Declare _ -> Fetching.declare(session, planning, parameters, alone);
+      case SessionStatement.Fetch fetch -> new Fetching(session, fetch);
+      case SessionStatement.Close(var name) -> close(session, name);
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> {
@@ -197,11 +200,21 @@ public final class Executions {
     return Execution.done("DEALLOCATE");
   }
 
+  private static Execution close(Session session, @Nullable String cursor) {
+    if (cursor == null) {
+      session.cursors().closeAll();
+      return Execution.done("CLOSE CURSOR ALL");
+    }
+    session.cursors().close(cursor);
+    return Execution.done("CLOSE CURSOR");
+  }
+
   private static Execution discardAll(Session session) {
     if (session.inBlock()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
+    session.cursors().closeAll();
     session.statements().deallocateAll();
     session.variables().resetAll();
     session.variables().set(Setting.SESSION_AUTHORIZATION, null, false);

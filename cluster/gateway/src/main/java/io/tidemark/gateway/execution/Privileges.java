@@ -32,10 +32,16 @@ final class Privileges {
    * Throws unless the session may run the plan. Returns null if it may see all that comes of it.
    */
   static @Nullable Restriction check(Session session, Plan plan) {
-    Cluster cluster = session.services().cluster();
     // A role that has been lost must not keep the session from giving it up.
-    Actor actor =
-        staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor();
+    return check(
+        session,
+        staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor(),
+        plan);
+  }
+
+  /** Does the same for a role that the session has had. */
+  static @Nullable Restriction check(Session session, Actor actor, Plan plan) {
+    Cluster cluster = session.services().cluster();
     PendingDdl ddl = session.transaction().ddl();
     if (ddl == null) {
       return check(cluster, actor, plan);

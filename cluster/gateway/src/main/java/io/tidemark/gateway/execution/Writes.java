@@ -38,7 +38,10 @@ final class Writes {
       planning.snapshot().checkTime();
     }
     OpenTransaction transaction = session.transaction();
-    if (alone) {
+    Statement.Create creation = planning.plan().creation();
+    if (creation != null) {
+      transaction.defer(creation, session.author(), planning.snapshot());
+    } else if (alone) {
       return new LoneWrite(session, planning, parameters);
     }
     Snapshot snapshot = planning.snapshot();
@@ -51,7 +54,7 @@ final class Writes {
     Transaction writes = transaction.writes();
     return Pending.afterCancellable(
         startOn(background, () -> writes.execute(write, catalog, context, background)),
-        count -> done(write, count));
+        count -> creation == null ? done(write, count) : Execution.done(Executions.queryTag(count)));
   }
 
   /** The rows of an INSERT also carry the time for its ON CONFLICT. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.format;
 
+import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -81,7 +82,7 @@ public final class BinaryFormat {
       case ObjectVector objects when objects.values[row] instanceof Json json ->
           out.writeByte(JSONB_VERSION).writeBytes(json.bytes, json.from, json.length());
       case ObjectVector arrays ->
-          writeArray(requireNonNull(type.element()), (Vector) arrays.values[row], out);
+          writeArray(type, (Vector) arrays.values[row], out);
     }
   }
 
@@ -104,12 +105,14 @@ public final class BinaryFormat {
     }
   }
 
-  private static void writeArray(SqlType element, Vector array, ByteBuf out) {
+  private static void writeArray(SqlType type, Vector array, ByteBuf out) {
+    SqlType element = requireNonNull(type.element());
     int start = out.writerIndex();
     int dimensions = array.size == 0 ? 0 : 1;
-    out.writeInt(dimensions).writeInt(array.hasNulls ? 1 : 0).writeInt(WireType.oidOf(element));
+    out.writeInt(dimensions).writeInt(array.hasNulls ? 1 : 0);
+    out.writeInt(CatalogType.NAMES.is(type) ? CatalogType.NAME_OID : WireType.oidOf(element));
     if (dimensions > 0) {
-      int lowerBound = 1;
+      int lowerBound = CatalogType.INT2VECTOR.is(type) ? 0 : 1;
       out.writeInt(array.size).writeInt(lowerBound);
     }
     for (int i = 0; i < array.size; i++) {

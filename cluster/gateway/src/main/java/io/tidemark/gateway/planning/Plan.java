@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param usesShards whether it reads or writes stored rows
  * @param needs the privileges that its user must have
  * @param warnings what each run tells the client
+ * @param creation see {@link BoundStatement#creation}
  * @param bytes about how much heap it takes beyond its text, as by a {@code *} or through a view,
  *     and again as much for each run
  */
@@ -47,6 +48,7 @@ public record Plan(
     boolean usesShards,
     Needs needs,
     List<SqlException> warnings,
+    Statement.@Nullable Create creation,
     long bytes) {
   /** What the objects take that every plan has. */
   static final long LEAST_BYTES = 1 << 10;
@@ -61,12 +63,15 @@ public record Plan(
       @Nullable PreparedQuery query,
       List<SessionCall> calls,
       boolean usesShards) {
-    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), 0);
+    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), null, 0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
     Plan plan = prepare(bound, catalog);
-    Needs needs = Needs.of(bound.statement(), bound.named(), catalog);
+    Needs needs =
+        bound.creation() == null
+            ? Needs.of(bound.statement(), bound.named(), catalog)
+            : Needs.toRead(bound.named(), catalog);
     return new Plan(
         plan.statement,
         plan.parameterTypes,
@@ -76,6 +81,7 @@ public record Plan(
         plan.usesShards,
         needs,
         bound.warnings(),
+        bound.creation(),
         Math.max(
             LEAST_BYTES,
             bytesOf(
@@ -97,6 +103,7 @@ public record Plan(
             statement, types, query.columns(), rest, calls.found(), readsShards(rest, catalog));
       }
       case Statement.CopyOut copy -> streaming(bound, copy.query(), null, catalog);
+      case Statement.Declare declare -> streaming(bound, declare.query(), null, catalog);
       case Statement.Subscribe subscribe ->
           streaming(
               bound,
@@ -184,6 +191,8 @@ public record Plan(
   public static boolean isLocal(Statement statement) {
     return switch (statement) {
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
+      // Each FETCH needs the rights as they are then.
+      case Statement.Declare _, SessionStatement.Fetch _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
       case SessionStatement.Begin _,
@@ -196,10 +205,17 @@ public record Plan(
           !set.name().matches("role|session_authorization") || set.value() == null;
       case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
       case SessionStatement.Deallocate _,
+          SessionStatement.Close _,
           SessionStatement.DiscardAll _,
           SessionStatement.Nothing _ ->
           true;
     };
+  }
+
+  /** Returns the plan of a FETCH for one cursor's rows. */
+  public Plan withColumns(List<Column> rows) {
+    return new Plan(
+        statement, parameterTypes, rows, query, calls, usesShards, needs, warnings, creation, bytes);
   }
 
   /** Returns whether it takes far more memory than a connection is charged for. */
@@ -212,6 +228,7 @@ public record Plan(
       case Statement.Query select -> bytesOf(select.plan());
       case Statement.ExplainAnalyze(Statement.Query query) -> bytesOf(query.plan());
       case Statement.CopyOut copy -> bytesOf(copy.query().plan());
+      case Statement.Declare declare -> bytesOf(declare.query().plan());
       case Statement.Subscribe subscribe -> bytesOf(subscribe.query().plan());
       default ->
           named.stream()
@@ -255,7 +272,7 @@ public record Plan(
 
   /** Returns whether it is a query of nothing but the definitions. */
   public boolean onlyDescribes() {
-    return statement instanceof Statement.Query
+    return (statement instanceof Statement.Query || statement instanceof Statement.Declare)
         && calls.isEmpty()
         && query != null
         && query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent());

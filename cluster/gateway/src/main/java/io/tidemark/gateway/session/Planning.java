@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -242,7 +243,10 @@ public final class Planning implements AutoCloseable {
 
   /** Returns the plan, or throws what is wrong with the statement. */
   public Plan plan() {
-    return ClientFutures.result(requireNonNull(plan));
+    Plan shared = ClientFutures.result(requireNonNull(plan));
+    return shared.statement() instanceof SessionStatement.Fetch fetch && !fetch.skips()
+        ? session.cursors().columnsOf(fetch.cursor()).map(shared::withColumns).orElse(shared)
+        : shared;
   }
 
   /** Works as {@link Template#keep} does, for the statement's plan. */
@@ -284,6 +288,13 @@ public final class Planning implements AutoCloseable {
     session.services().capacity().startScan();
     scanning = true;
     holdEpoch();
+  }
+
+  /** Hands its place for a scan, if it has one, to the caller, who runs the result to free it. */
+  public Runnable handOverScan() {
+    boolean had = scanning;
+    scanning = false;
+    return had ? session.services().capacity()::endScan : () -> {};
   }
 
   @Override

@@ -51,6 +51,7 @@ public final class Session implements AutoCloseable {
   private final Capacity.Account texts;
   private final Activity activity = new Activity();
   private final OwnPins pins;
+  private final Cursors cursors = new Cursors();
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
@@ -122,6 +123,10 @@ public final class Session implements AutoCloseable {
 
   public OwnPins pins() {
     return pins;
+  }
+
+  public Cursors cursors() {
+    return cursors;
   }
 
   public Waiter waiter() {
@@ -217,6 +222,7 @@ public final class Session implements AutoCloseable {
   public CompletableFuture<?> commit() {
     // Whatever the outcome, the block is over.
     endBlock();
+    cursors.beforeCommit();
     PendingDdl ddl = transaction.ddl();
     Claims claims = transaction.claims();
     Transaction writes = transaction.takeWrites();
@@ -237,6 +243,7 @@ public final class Session implements AutoCloseable {
 
   public void committed() {
     variables.commit();
+    cursors.committed();
     changes.settle();
   }
 
@@ -269,6 +276,7 @@ public final class Session implements AutoCloseable {
 
   public void rollBack() {
     endBlock();
+    cursors.rollBack();
     transaction.close();
     variables.rollBack();
   }
@@ -308,6 +316,7 @@ public final class Session implements AutoCloseable {
   public void close() {
     rollBack();
     textDone();
+    cursors.closeAll();
     statements.close();
     pins.close();
   }

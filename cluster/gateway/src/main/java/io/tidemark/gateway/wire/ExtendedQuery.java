@@ -74,7 +74,15 @@ final class ExtendedQuery {
 
   void describe(Message message) {
     if (message.namesPortal()) {
-      portal(message.string()).describe();
+      String name = message.string();
+      // psycopg learns a declared cursor's columns in this way.
+      session
+          .cursors()
+          .columnsOf(name)
+          .filter(_ -> !portals.containsKey(name))
+          .ifPresentOrElse(
+              columns -> client.out().rowDescription(columns, FormatCodes.TEXT),
+              () -> portal(name).describe());
     } else {
       Prepared statement = session.statements().get(message.string());
       client.out().parameterDescription(statement.parameterTypes());

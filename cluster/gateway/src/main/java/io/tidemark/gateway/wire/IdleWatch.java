@@ -46,9 +46,9 @@ final class IdleWatch implements AutoCloseable {
     return switch (session.status()) {
       case FAILED -> Activity.State.IDLE_IN_FAILED_TRANSACTION;
       case IN_BLOCK -> Activity.State.IDLE_IN_TRANSACTION;
-      // A pipeline that has written and lacks its Sync keeps an epoch too.
+      // A pipeline that has written and lacks its Sync keeps an epoch too, as does a held cursor.
       case IMPLICIT ->
-          session.transaction().heldEpoch() == null
+          session.transaction().heldEpoch() == null && !session.cursors().holdEpochs()
               ? Activity.State.IDLE
               : Activity.State.IDLE_IN_TRANSACTION;
     };

@@ -61,7 +61,8 @@ final class MessageHandler implements AutoCloseable {
         && !skipping
         && (type == 0 || endsWithReady())
         && client.in().nextType() == ClientInput.NONE
-        && !session.inBlock();
+        && !session.inBlock()
+        && !session.cursors().holdEpochs();
   }
 
   /** Returns whether the client has said goodbye. */

@@ -53,7 +53,7 @@ public final class Library {
           acosd acosh array_dims array_fill array_ndims array_positions array_replace asind asinh atand atanh
           bit_count bit_length cosd cosh cot factorial gcd get_bit get_byte lcm min_scale normalize num_nonnulls
           num_nulls regexp_count regexp_instr regexp_like regexp_substr sha224 sha256 sha384 sha512 sind sinh
-          statement_timestamp tand tanh to_ascii transaction_timestamp trim_scale unistr << >>
+          tand tanh to_ascii trim_scale unistr << >>
           @? @@ jsonb_insert jsonb_pretty jsonb_path_exists jsonb_path_match jsonb_path_query jsonb_path_query_array
           jsonb_path_query_first jsonb_populate_record jsonb_populate_recordset json_populate_record json_object jsonb_object\
           """

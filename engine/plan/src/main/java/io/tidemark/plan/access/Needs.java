@@ -57,6 +57,7 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
               truncate.tables().stream().flatMap(id -> on(catalog, id, Privilege.TRUNCATE));
           case Statement.Query _,
               Statement.CopyOut _,
+              Statement.Declare _,
               Statement.Explain _,
               Statement.Subscribe _,
               Statement.Ddl _,

@@ -2,7 +2,7 @@ package io.tidemark.plan.catalog;
 
 import org.jspecify.annotations.Nullable;
 
-/** A statement that controls a session or its transaction, and uses no relation. */
+/** A statement that controls a session, its transaction or its cursors, and names no relation. */
 public sealed interface SessionStatement extends Statement {
   /** What a statement says of a transaction, with null for what it leaves as it is. */
   record Modes(@Nullable Boolean readOnly, @Nullable String isolation) {}
@@ -31,6 +31,12 @@ public sealed interface SessionStatement extends Statement {
 
   /** DEALLOCATE one prepared statement, or with a null name all. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
+
+  /** FETCH at most so many rows, or with {@code skips} MOVE past them. */
+  record Fetch(String cursor, long count, boolean skips) implements SessionStatement {}
+
+  /** CLOSE one cursor, or with a null name all. */
+  record Close(@Nullable String cursor) implements SessionStatement {}
 
   /** DISCARD ALL. */
   record DiscardAll() implements SessionStatement {}

@@ -28,12 +28,16 @@ public sealed interface Statement
         Statement.CopyIn,
         Statement.CopyOut,
         Statement.Ddl,
+        Statement.Declare,
         Statement.Explain,
         Statement.Query,
         Statement.Subscribe,
         Statement.Write {
   /** A SELECT. */
   record Query(Rel plan, List<Column> columns) implements Statement {}
+
+  /** Opens a cursor, which with {@code outlastsCommit} is one WITH HOLD. */
+  record Declare(String cursor, Query query, boolean outlastsCommit) implements Statement {}
 
   /** EXPLAIN. */
   sealed interface Explain extends Statement {}

@@ -1,5 +1,7 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.types.CatalogType;
+import java.util.stream.Stream;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
@@ -30,9 +32,12 @@ public final class CatalogRows {
   private static final int ARRAY_IN = 750;
   private static final int ARRAY_RECEIVE = 2400;
 
-  /** The ids of the functions that read arrays, by which drivers recognise those. */
+  /** The ids of the functions that read values, by which drivers recognise their types. */
   public static final Map<String, Integer> FUNCTIONS =
-      Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECEIVE);
+      Stream.concat(
+              Stream.of(Map.entry("array_in", ARRAY_IN), Map.entry("array_recv", ARRAY_RECEIVE)),
+              Stream.of(WireType.values()).map(CatalogRows::receiverOf))
+          .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
   private static final int HEAP = 2;
   private static final int BTREE = 403;
@@ -94,6 +99,8 @@ public final class CatalogRows {
         types().forEach(this::addType);
         // No column has this type, but drivers take the longest name from its length.
         add(Map.of("oid", 19, "typname", "name", "typlen", 64, "typcategory", "S", "typinput", 0));
+        addType(CatalogType.NAMES.sqlName(), CatalogType.NAMES.type());
+        add(Map.of("oid", WireType.oidOf(CatalogType.INT2VECTOR.type()), "typname", "int2vector", "typlen", -1, "typcategory", "A", "typinput", 0));
       }
       case "pg_proc" -> {
         new TreeMap<>(FUNCTIONS).forEach((name, oid) -> add(Map.of("oid", oid, "proname", name)));
@@ -235,15 +242,43 @@ public final class CatalogRows {
             "typcategory",
             category(type),
             "typelem",
-            element == null ? 0 : WireType.oidOf(element),
+            element == null
+                ? 0
+                : CatalogType.NAMES.is(type) ? CatalogType.NAME_OID : WireType.oidOf(element),
             "typarray",
             element == null ? WireType.oidOf(SqlType.arrayOf(type)) : 0,
             "typinput",
             element == null ? 0 : ARRAY_IN,
             "typreceive",
-            element == null ? 0 : ARRAY_RECEIVE,
+            element == null ? receiverOf(WireType.of(type)).getValue() : ARRAY_RECEIVE,
             "typcollation",
             collation(type)));
+  }
+
+  /** Returns the name and the id that PostgreSQL has for what reads a type's binary form. */
+  private static Map.Entry<String, Integer> receiverOf(WireType type) {
+    return switch (type) {
+      case BOOLEAN -> Map.entry("boolrecv", 2436);
+      case SMALLINT -> Map.entry("int2recv", 2404);
+      case INTEGER -> Map.entry("int4recv", 2406);
+      case BIGINT -> Map.entry("int8recv", 2408);
+      case REAL -> Map.entry("float4recv", 2424);
+      case DOUBLE -> Map.entry("float8recv", 2426);
+      case NUMERIC -> Map.entry("numeric_recv", 2460);
+      case TEXT -> Map.entry("textrecv", 2414);
+      case VARCHAR -> Map.entry("varcharrecv", 2432);
+      case BYTEA -> Map.entry("bytearecv", 2412);
+      case UUID -> Map.entry("uuid_recv", 2961);
+      case DATE -> Map.entry("date_recv", 2468);
+      case TIME -> Map.entry("time_recv", 2470);
+      case TIMESTAMP -> Map.entry("timestamp_recv", 2474);
+      case TIMESTAMPTZ -> Map.entry("timestamptz_recv", 2476);
+      case INTERVAL -> Map.entry("interval_recv", 2478);
+      case JSON -> Map.entry("json_recv", 323);
+      case JSONB -> Map.entry("jsonb_recv", 3805);
+      case OID -> Map.entry("oidrecv", 2418);
+      case BPCHAR -> Map.entry("bpcharrecv", 2430);
+    };
   }
 
   private int schemaOid(ClassEntry entry) {

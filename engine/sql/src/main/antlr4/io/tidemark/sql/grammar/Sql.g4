@@ -7,7 +7,9 @@ tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
 
 script: statement? (';' statement?)* EOF;
 
-statement: query | definition | write | copy | session | explain | subscribe | showCreate;
+statement: query | definition | write | copy | session | explain | subscribe | showCreate | declare;
+
+declare: 'declare' name 'insensitive'? ('no' 'scroll')? 'cursor' ((hold='with' | 'without') 'hold')? 'for' query;
 
 showCreate
   : 'show' 'create' ((kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
@@ -27,6 +29,8 @@ explain: 'explain' (analyzes=('analyze' | 'analyse')? query | 'materialized' 'vi
 definition
   : 'create' 'source' ifNotExists? qualifiedName tableElements withOptions?       # createSource
   | 'create' 'table' ifNotExists? qualifiedName tableElements withOptions?        # createTable
+  | 'create' 'table' ifNotExists? qualifiedName nameList? 'as' query
+      ('with' empty='no'? 'data')?                                            # createTableAs
   | 'create' ('or' replace='replace')? 'materialized' 'view' ifNotExists? qualifiedName
       nameList? withOptions? 'as' query
       (emit='emit' 'on' 'window' 'close')? ('with' 'data')?                       # createView
@@ -187,7 +191,9 @@ session
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
   | 'discard' 'all'                                                           # discard
   | ('savepoint' | release='release' 'savepoint'?) name                       # savepoint
-  | ('close' 'all' | 'unlisten' '*')                                          # releaseAll
+  | ('fetch' | move='move') ('next' | 'forward'? (NUMBER | all='all')?) ('from' | 'in')? name # fetch
+  | 'close' (name | 'all')                                                    # close
+  | 'unlisten' '*'                                                            # unlisten
   ;
 
 transactionWord: 'work' | 'transaction';
@@ -398,6 +404,7 @@ bareLabel
   | 'returns' | 'security' | 'stable' | 'strict' | 'volatile'
   | 'cube' | 'grouping' | 'rollup' | 'sets'
   | 'owned' | 'owner' | 'reassign' | 'schemas'
+  | 'cursor' | 'declare' | 'forward' | 'hold' | 'insensitive' | 'move' | 'scroll'
   ;
 
 reserved

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -101,7 +102,8 @@ public final class Binding {
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
     orderUse = definesView ? InputOrder.Use.VIEW : InputOrder.Use.QUERY;
-    this.readsSources = statement instanceof DefinitionContext;
+    this.readsSources =
+ statement instanceof DefinitionContext && !(statement instanceof CreateTableAsContext);
     this.inputs = new Inputs(earlier, outlook.zone(), outlook.path());
     this.typing = new Typing(parameters, inputs);
     this.catalogTerms = new CatalogTerms(this, catalog, statement);

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
@@ -11,13 +12,15 @@ import java.util.List;
  *
  * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
  * @param named the relations that its own text reads or calls, without those behind views
+ * @param creation makes the table that it fills, if it is the INSERT of a CREATE TABLE AS
  */
 public record BoundStatement(
     Statement statement,
     List<SqlType> parameterTypes,
     List<Relation> named,
-    List<SqlException> warnings) {
+    List<SqlException> warnings,
+    Statement.@Nullable Create creation) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
-    this(statement, parameterTypes, List.of(), List.of());
+    this(statement, parameterTypes, List.of(), List.of(), null);
   }
 }

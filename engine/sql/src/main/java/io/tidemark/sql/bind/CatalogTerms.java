@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import java.util.HashSet;
 import static io.tidemark.sql.bind.Terms.call;
 import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.failure;
@@ -45,6 +46,7 @@ public final class CatalogTerms {
   private final ParserRuleContext statement;
   private final Supplier<Descriptions> descriptions;
   private final Supplier<Boolean> namesCatalog;
+  private final Set<Expr> nameColumns = new HashSet<>();
   private boolean readsCatalog;
 
   public CatalogTerms(Binding binding, Catalog catalog, ParserRuleContext statement) {
@@ -59,6 +61,22 @@ public final class CatalogTerms {
     Optional<Relation> found = CatalogSchema.find(name);
     readsCatalog |= found.isPresent();
     return found;
+  }
+
+  /** Notes which of a relation's columns have the type {@code name} in PostgreSQL. */
+  public void noteNames(Relation relation, List<? extends Expr> columns) {
+    if (relation.qualifiedName().schema().equals(QualifiedName.PG_CATALOG)) {
+      for (int i = 0; i < columns.size(); i++) {
+        if (relation.columns().get(i).name().matches(".*name|enumlabel")) {
+          nameColumns.add(columns.get(i));
+        }
+      }
+    }
+  }
+
+  /** Returns the type of an array that collects a value. */
+  public SqlType arrayOf(Expr value) {
+    return nameColumns.contains(value) ? CatalogType.NAMES.type() : SqlType.arrayOf(value.type());
   }
 
   /** Returns whether the constructs are allowed whose limits only suit the catalog's small rows. */

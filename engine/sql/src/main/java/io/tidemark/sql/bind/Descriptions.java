@@ -99,7 +99,7 @@ public final class Descriptions {
       case REGPROC ->
           CatalogRows.FUNCTIONS.forEach((name, oid) ->
               Stream.of(name, "pg_catalog." + name).forEach(spelling -> ids.put(spelling, oid)));
-      case OID, INT2VECTOR -> {}
+      case OID, INT2VECTOR, NAMES -> {}
     }
     return ids;
   }

@@ -18,7 +18,7 @@ public final class Terms {
 
   private Terms() {}
 
-  static Expr text(String value) {
+  public static Expr text(String value) {
     return new Expr.Literal(value, SqlType.TEXT);
   }
 

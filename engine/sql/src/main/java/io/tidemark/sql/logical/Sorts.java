@@ -1,5 +1,8 @@
 package io.tidemark.sql.logical;
 
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -52,6 +55,47 @@ public final class Sorts {
         last,
         ids.next(SqlType.BIGINT),
         /* isCall= */ false);
+  }
+
+  /** Does the same for counts that may be known only when it runs. Those have all rows ranked. */
+  public static LogicalNode asRankingWithParameters(LogicalNode.Sort sort, ColumnIds ids) {
+    if (Stream.of(sort.offset(), sort.limit())
+        .allMatch(count -> count == null || count instanceof Expr.Literal)) {
+      return asRanking(sort, ids);
+    }
+    Expr.ColumnRef place = ids.next(SqlType.BIGINT);
+    Expr offset = checked(sort.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+    Expr limit = checked(sort.limit(), Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+    return new LogicalNode.Filter(
+        new LogicalNode.Rank(
+            sort.input(),
+            List.of(),
+            sort.order(),
+            Rel.Ranking.ROW_NUMBER,
+            0,
+            LogicalNode.Rank.UNBOUNDED,
+            place,
+            /* isCall= */ false),
+        List.of(
+            Exprs.test(">", place, offset),
+            Exprs.test("<=", Functions.call("-", List.of(place, offset)), limit)));
+  }
+
+  private static Expr checked(@Nullable Expr count, long absent, String clause, SqlState state) {
+    if (count == null) {
+      return Exprs.bigint(absent);
+    }
+    Expr failure =
+        Functions.call(
+            "(fail)",
+            List.of(
+                new Expr.Literal(state.name(), SqlType.TEXT),
+                new Expr.Literal(clause + " must not be negative", SqlType.TEXT)));
+    return new Expr.Case(
+        List.of(Exprs.test("<", count, Exprs.bigint(0))),
+        List.of(Functions.cast(failure, SqlType.BIGINT, CastContext.EXPLICIT)),
+        Exprs.coalesce(count, Exprs.bigint(absent)),
+        SqlType.BIGINT);
   }
 
   /**
@@ -361,6 +405,6 @@ public final class Sorts {
       return Long.parseLong(literal.text());
     }
     throw SqlException.unsupported(
-        "a LIMIT or OFFSET that is not a constant, in a view or a correlated subquery,");
+        "a LIMIT or OFFSET that is not a constant, in a view,");
   }
 }

@@ -157,7 +157,7 @@ final class Decorrelator {
       case LogicalNode.Barrier barrier ->
           over(flatten(barrier.input()), in -> new LogicalNode.Barrier(in.node()));
       case LogicalNode.Ordered note -> flatten(note.input());
-      case LogicalNode.Sort sort -> flatten(Sorts.asRanking(sort, ids));
+      case LogicalNode.Sort sort -> flatten(Sorts.asRankingWithParameters(sort, ids));
       case LogicalNode.Extend(var from, var definitions) ->
           over(flatten(from), in -> new LogicalNode.Extend(in.node(), definitions));
       case LogicalNode.Aggregate(var from, var keys, var calls) ->

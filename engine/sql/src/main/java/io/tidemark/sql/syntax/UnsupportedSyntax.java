@@ -17,13 +17,17 @@ final class UnsupportedSyntax {
   private static final List<Phrase> STATEMENTS =
       phrases(
           """
-          analyse, analyze, call, checkpoint, close, cluster, comment, declare, do, execute,
+          analyse, analyze, call, checkpoint, cluster, comment, do,
+          declare ? scroll = a cursor with SCROLL, declare ? insensitive scroll = a cursor with SCROLL,
+          declare ? binary = a BINARY cursor,
+          execute,
           explain analyze verbose, explain analyze insert, explain analyze update,
           explain analyze delete, explain analyze execute, explain analyze create,
           explain analyze materialized view,
           explain verbose, explain insert, explain update,
           explain delete, explain execute, explain ( = EXPLAIN with options,
-          fetch, import, listen, load, lock, merge, move, notify, prepare,
+          fetch = this form of FETCH, move = this form of MOVE,
+          import, listen, load, lock, merge, notify, prepare,
           refresh, reindex, security label,
           unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
@@ -77,8 +81,7 @@ final class UnsupportedSyntax {
               """
               collate = COLLATE for a column, exclude, include,
               with check option, with ? check option = WITH CHECK OPTION,
-              table ? as = CREATE TABLE AS, table ? . ? as = CREATE TABLE AS,
-              table if not exists ? as = CREATE TABLE AS, ( like = CREATE TABLE LIKE\
+              ( like = CREATE TABLE LIKE\
               """),
           "alter",
           phrases(

@@ -1,5 +1,8 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.LongVector;
+import java.util.stream.Collectors;
+import java.util.Arrays;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.SqlException;
@@ -110,6 +113,14 @@ final class ArrayText {
       length = append(quote(TextFormat.format(element, array, i, zone)), into, length);
     }
     into.addWritten(append("}", into, length));
+  }
+
+  /** Writes an int2vector. */
+  static void formatSpaced(LongVector array, BytesVector into) {
+    into.add(
+        Arrays.stream(array.values, 0, array.size)
+            .mapToObj(Long::toString)
+            .collect(Collectors.joining(" ")));
   }
 
   private static int append(String text, BytesVector into, int written) {

@@ -1,5 +1,6 @@
 package io.tidemark.types.text;
 
+import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
@@ -145,12 +146,14 @@ public final class TextFormat {
       case BYTEA -> into.add(BinaryText.formatBytea(((BytesVector) vector).bytes(row)));
       case INTERVAL ->
           into.add(IntervalText.format((Interval) ((ObjectVector) vector).values[row]));
-      case ARRAY ->
-          ArrayText.format(
-              requireNonNull(type.element()),
-              (Vector) ((ObjectVector) vector).values[row],
-              zone,
-              into);
+      case ARRAY -> {
+        Vector array = (Vector) ((ObjectVector) vector).values[row];
+        if (CatalogType.INT2VECTOR.is(type)) {
+          ArrayText.formatSpaced((LongVector) array, into);
+        } else {
+          ArrayText.format(requireNonNull(type.element()), array, zone, into);
+        }
+      }
     }
   }
 

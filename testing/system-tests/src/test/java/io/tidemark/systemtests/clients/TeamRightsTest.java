@@ -237,6 +237,29 @@ class TeamRightsTest {
   }
 
   @Test
+  void aCursorEndsWithItsRightsAndWithAFailedFetch() throws SQLException {
+    run(ann, "GRANT SELECT ON t TO cy");
+    run(ann, "CREATE VIEW parsed AS SELECT note::int AS n FROM t; GRANT SELECT ON parsed TO cy");
+    run(cy, "DECLARE c CURSOR WITH HOLD FOR SELECT k FROM ann.t ORDER BY k");
+    run(cy, "DECLARE failing CURSOR WITH HOLD FOR TABLE ann.parsed");
+    assertThat(run(cy, "FETCH c")).containsExactly("1");
+    run(ann, "REVOKE SELECT ON t FROM cy");
+    assertThat(outcome(cy, "FETCH c")).isEqualTo(DENIED);
+    assertThat(outcome(cy, "MOVE c")).isEqualTo(DENIED);
+    assertThat(outcome(cy, "FETCH ALL failing")).isEqualTo("22P02");
+    assertThat(outcome(cy, "FETCH ALL failing")).isEqualTo("55000");
+    run(cy, "DECLARE hidden CURSOR WITH HOLD FOR TABLE ann.parsed");
+    for (String sql : List.of("FETCH ALL hidden", "CREATE TABLE copied AS TABLE ann.parsed")) {
+      assertThatThrownBy(() -> run(cy, sql))
+          .hasMessageContaining("invalid text representation")
+          .hasMessageNotContaining("secret");
+    }
+    for (String head : List.of("DECLARE s CURSOR WITH HOLD FOR", "CREATE TABLE s AS")) {
+      assertThat(outcome(cy, head + " SELECT query FROM pg_stat_activity")).isEqualTo(DENIED);
+    }
+  }
+
+  @Test
   void underAPinRightsGoByWhatARelationIsNow() throws SQLException {
     run(ann, "GRANT SELECT ON t TO cy");
     run(cy, "SET read_epoch = " + run(cy, "SELECT pin_epoch()").getFirst());

@@ -1,5 +1,12 @@
 package io.tidemark.systemtests.sql;
 
+import java.sql.Types;
+import java.sql.ResultSet;
+import java.sql.PreparedStatement;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -60,11 +67,12 @@ class TeamsTest {
   }
 
   /** Each line is a user's name and a statement, or a command for psql. */
-  @Test
-  void theScriptGivesTheSameAnswers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"teams.txt", "tools.txt"})
+  void theScriptGivesTheSameAnswers(String script) throws Exception {
     List<String> differences = new ArrayList<>();
     for (String line :
-        Resources.readLines(Resources.getResource("teams.txt"), StandardCharsets.UTF_8)) {
+        Resources.readLines(Resources.getResource(script), StandardCharsets.UTF_8)) {
       if (line.equals("restart")) {
         disconnect();
         servers.cluster().down();
@@ -87,6 +95,37 @@ class TeamsTest {
       disconnect();
     }
     assertThat(differences).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "1, 1", "0, 0", ",1", "2,", "-1, 0", "1, -1"})
+  void aLateralSubqueryTakesParametersAsCounts(@Nullable Long limit, @Nullable Long offset)
+      throws SQLException {
+    List<List<String>> answers = new ArrayList<>();
+    for (Connection each : List.of(servers.postgres().connect(), servers.cluster().connect(0))) {
+      List<String> rows = new ArrayList<>();
+      try (each;
+          PreparedStatement query =
+              each.prepareStatement(
+                  """
+                  SELECT g, top.n FROM generate_series(0, 3) g LEFT JOIN LATERAL (
+                    SELECT n FROM generate_series(1, 8) n WHERE n % 3 = g ORDER BY n DESC
+                    LIMIT ? OFFSET ?) top ON true
+                  ORDER BY 1, 2\
+                  """)) {
+        query.setObject(1, limit, Types.BIGINT);
+        query.setObject(2, offset, Types.BIGINT);
+        try (ResultSet result = query.executeQuery()) {
+          while (result.next()) {
+            rows.add(result.getString(1) + " " + result.getString(2));
+          }
+        }
+      } catch (SQLException e) {
+        rows.add(e.getSQLState());
+      }
+      answers.add(rows);
+    }
+    assertThat(answers.getLast()).isEqualTo(answers.getFirst());
   }
 
   private Optional<String> difference(String line) throws IOException {

@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.catalog;
 
+import io.tidemark.sql.bind.Terms;
+import io.tidemark.types.text.Identifiers;
+import java.util.TreeMap;
 import static io.tidemark.sql.bind.Terms.call;
 import static io.tidemark.sql.bind.Terms.integer;
 
@@ -23,6 +26,9 @@ public final class SetFunctions {
   /** Binds a call in FROM, if it is of such a function. One column is named {@code alias}. */
   public static Optional<BoundQuery> inFrom(
       String name, List<Expr> arguments, String alias, Binding binding) {
+    if (name.equals("pg_get_keywords") && arguments.isEmpty() && !binding.definesView()) {
+      return Optional.of(keywords(binding));
+    }
     if (!binding.catalogTerms().isCatalogQuery()) {
       return Optional.empty();
     }
@@ -39,6 +45,20 @@ public final class SetFunctions {
           default -> null;
         };
     return Optional.ofNullable(rows).map(query -> query.materialized(binding));
+  }
+
+  private static BoundQuery keywords(Binding binding) {
+    List<ColumnRef> columns = binding.ids().next(List.of(SqlType.TEXT, SqlType.TEXT));
+    List<List<Expr>> rows =
+        new TreeMap<>(Identifiers.KEYWORDS)
+            .entrySet().stream()
+                .map(each -> List.of(Terms.text(each.getKey()), Terms.text(each.getValue())))
+                .toList();
+    return new BoundQuery(
+        new LogicalNode.Values(rows, columns),
+        List.of(
+            new OutputColumn("word", columns.getFirst()),
+            new OutputColumn("catcode", columns.getLast())));
   }
 
   /** Binds a field of what {@code _pg_expandarray} returns, which here is an array of the two. */

@@ -228,7 +228,11 @@ final class FromBinder {
   private Expr builtIn(String function, List<Expr> arguments) {
     Expr value;
     try {
-      value = binding.typing().call(function, arguments);
+      value =
+          binding
+              .catalogTerms()
+              .function(function, arguments)
+              .orElseGet(() -> binding.typing().call(function, arguments));
     } catch (SqlException _) {
       throw SqlException.unsupported("the function " + function + " in FROM");
     }
@@ -282,6 +286,7 @@ final class FromBinder {
     }
 
     List<ColumnRef> columns = binding.ids().next(relation.types());
+    binding.catalogTerms().noteNames(relation, columns);
     List<Expr> primaryKey =
         relation instanceof Relation.Table table
             ? table.primaryKey().stream().<Expr>map(columns::get).toList()

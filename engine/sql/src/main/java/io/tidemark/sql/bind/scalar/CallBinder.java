@@ -159,6 +159,10 @@ final class CallBinder {
   }
 
   private Expr function(String name, List<Expr> arguments) {
+    // All of a transaction's statements have the time of its epoch.
+    if (arguments.isEmpty() && name.matches("(statement|transaction)_timestamp")) {
+      return function("now", arguments);
+    }
     Optional<SqlType> type = TypeNames.find(name);
     if (type.isPresent() && arguments.size() == 1) {
       return expressions.binding().catalogTerms().cast(arguments.getFirst(), type.get());

@@ -76,7 +76,7 @@ final class Collecting {
           into.add(
               new LogicalNode.Aggregation(AggregateCall.Function.COLLECT, item, distinct, filter),
               TEXTS);
-      return typing.cast(texts, SqlType.arrayOf(value.type()));
+      return typing.cast(texts, binding.catalogTerms().arrayOf(value));
     }
     if (!Exprs.columnUses(arguments.getLast()).isEmpty()) {
       throw SqlException.unsupported("string_agg with a delimiter that varies");

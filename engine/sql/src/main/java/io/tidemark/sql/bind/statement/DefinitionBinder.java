@@ -84,7 +84,7 @@ final class DefinitionBinder {
   }
 
   /** Tools name the catalog's tables without their schema, and would read the user's instead. */
-  private static void refuseCatalogName(QualifiedName name, Catalog catalog) {
+  static void refuseCatalogName(QualifiedName name, Catalog catalog) {
     if (CatalogSchema.find(QualifiedName.inPublic(name.name())).isPresent()
         && catalog.find(name).isEmpty()) {
       throw Errors.of(

@@ -1,5 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.LongVector;
+import io.tidemark.sql.grammar.SqlParser.UnlistenContext;
+import io.tidemark.sql.grammar.SqlParser.CloseContext;
+import io.tidemark.sql.grammar.SqlParser.FetchContext;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
@@ -13,7 +17,6 @@ import io.tidemark.sql.grammar.SqlParser.CommitContext;
 import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
 import io.tidemark.sql.grammar.SqlParser.DiscardContext;
 import io.tidemark.sql.grammar.SqlParser.OptionValueContext;
-import io.tidemark.sql.grammar.SqlParser.ReleaseAllContext;
 import io.tidemark.sql.grammar.SqlParser.ResetContext;
 import io.tidemark.sql.grammar.SqlParser.RollbackContext;
 import io.tidemark.sql.grammar.SqlParser.SavepointContext;
@@ -89,11 +92,24 @@ final class SessionBinder {
       case SavepointContext point ->
           new SessionStatement.Savepoint(point.name().getText(), point.release != null);
       case DiscardContext _ -> new SessionStatement.DiscardAll();
-      case ReleaseAllContext release ->
-          new SessionStatement.Nothing(
-              release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
+      case FetchContext fetch ->
+          new SessionStatement.Fetch(fetch.name().getText(), countOf(fetch), fetch.move != null);
+      case CloseContext close ->
+          new SessionStatement.Close(close.name() == null ? null : close.name().getText());
+      case UnlistenContext _ -> new SessionStatement.Nothing("UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
+  }
+
+  private static long countOf(FetchContext fetch) {
+    if (fetch.NUMBER() == null) {
+      return fetch.all == null ? 1 : Long.MAX_VALUE;
+    }
+    long count = ((LongVector) TextFormat.parse(SqlType.BIGINT, fetch.NUMBER().getText())).values[0];
+    if (count == 0) {
+      throw SqlException.unsupported("fetching a cursor's current row again");
+    }
+    return count;
   }
 
   /** No variable stands for TIME ZONE. */

@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
+import io.tidemark.sql.grammar.SqlParser.DeclareContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
@@ -41,6 +43,9 @@ public final class StatementBinder {
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, outlook);
     binding.setScript(script);
+    if (rule instanceof CreateTableAsContext create) {
+      return FilledTables.bind(create, binding, parameters);
+    }
     Statement bound = bind(rule, script, binding);
     // A view that is made of a marked text is refused when it is read.
     if (!(rule instanceof DefinitionContext)) {
@@ -48,7 +53,7 @@ public final class StatementBinder {
     }
     Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(
-        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()));
+        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()), null);
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
@@ -60,6 +65,9 @@ public final class StatementBinder {
       case CopyContext copy -> CopyBinder.bind(copy, script, binding);
       case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);
       case ShowCreateContext show -> new ShowCreateBinder(binding).bind(show);
+      case DeclareContext declare ->
+          new Statement.Declare(
+              declare.name().getText(), query(declare.query(), binding), declare.hold != null);
       case SessionContext session -> SessionBinder.bind(session);
       default -> throw Errors.unknownRule(rule);
     };
@@ -70,7 +78,7 @@ public final class StatementBinder {
     if (!binding.typing().effects().isEmpty()) {
       bound.values().forEach(value -> Effects.findUnreached(value, binding.typing()::dropEffect));
     }
-    List<Expr> shown = Expr.map(bound.values(), binding.catalogTerms()::shown);
+    List<Expr> shown = Expr.map(bound.values(), binding.catalogTerms()::named);
     return planned(new BoundQuery(bound.node(), OutputColumn.withValues(bound.outputs(), shown)));
   }
 
