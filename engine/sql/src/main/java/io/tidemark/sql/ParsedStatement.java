@@ -67,7 +67,7 @@ public final class ParsedStatement {
             .filter(word -> !word.equals("or") && !word.equals("replace"))
             .toList();
     int count =
-        words.getFirst().matches("grant|revoke")
+        words.getFirst().matches("grant|revoke|comment")
             ? 1
             : words.get(1).matches("materialized|default") ? 3 : 2;
     return Ascii.toUpperCase(String.join(" ", words.subList(0, count))).replace(" USER", " ROLE");

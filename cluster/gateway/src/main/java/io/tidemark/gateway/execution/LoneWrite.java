@@ -1,5 +1,10 @@
 package io.tidemark.gateway.execution;
 
+import java.util.Objects;
+import io.tidemark.types.Column;
+import io.tidemark.query.write.TablesRead;
+import io.tidemark.query.write.ReturnedRows;
+import io.tidemark.plan.catalog.Returning;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -26,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * An INSERT, UPDATE, DELETE or TRUNCATE that is a transaction of its own. Its client has seen
  * nothing of it yet, so after a conflict it is bound and run again, at the newest epoch. A long one
  * then reserves its table first. A DELETE for which a disk has no room is tried with only its keys.
+ * One with RETURNING runs as a long one does, and sends its rows once it has committed.
  */
 final class LoneWrite implements Execution {
   /** It gives up after so many conflicts, and this much time. */
@@ -37,6 +43,7 @@ final class LoneWrite implements Execution {
   private final Planning planning;
   private final Vector[] parameters;
   private final List<SqlType> parameterTypes;
+  private final @Nullable List<Column> columns;
   private final long startNanos = System.nanoTime();
 
   /** Whether it has proved too long for an epoch, and finds its rows as a query would. */
@@ -61,6 +68,8 @@ final class LoneWrite implements Execution {
     this.planning = planning;
     this.parameters = parameters;
     parameterTypes = planning.plan().parameterTypes();
+    columns = planning.plan().columns();
+    scans = columns != null;
     attempt = start(parameters);
   }
 
@@ -132,7 +141,8 @@ final class LoneWrite implements Execution {
   private Vector[] valuesForNewPlan() {
     Vector[] constants = planning.constants();
     List<SqlType> types = planning.plan().parameterTypes();
-    if (constants == null && !types.isEmpty() && !types.equals(parameterTypes)) {
+    if ((constants == null && !types.isEmpty() && !types.equals(parameterTypes))
+        || !Objects.equals(columns, planning.plan().columns())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a table was replaced by one of other types while it was being written");
@@ -145,6 +155,7 @@ final class LoneWrite implements Execution {
     Catalog catalog = planning.snapshot().catalog();
     deletesKeyedRows =
         write instanceof Statement.Delete
+            && columns == null
             && catalog.get(write.table()) instanceof Relation.Table table
             && !table.primaryKey().isEmpty();
     if (scans && conflicts > 0 && reserved == null) {
@@ -156,6 +167,16 @@ final class LoneWrite implements Execution {
     LongConsumer memory = session.transaction().memory();
     Upload upload = session.transaction().newLoneUpload();
     planning.holdEpoch();
+    Returning returning = planning.plan().returning();
+    if (returning != null) {
+      Transaction writes = Transaction.begin(memory, upload, new TablesRead());
+      return Pending.afterCancellable(
+          Writes.startOn(background, () -> writes.execute(write, returning, catalog, context, background)),
+          rows ->
+              Pending.afterCancellable(
+                  Writes.startOn(background, () -> writes.prepare().thenApply(_ -> writes.request())),
+                  request -> send(write, request, rows)));
+    }
     return Pending.afterCancellable(
         Writes.startOn(
             background,
@@ -167,7 +188,7 @@ final class LoneWrite implements Execution {
                     : () ->
                         Transaction.autocommit(
                             write, catalog, context, background, memory, upload)),
-        request -> send(write, request));
+        request -> send(write, request, null));
   }
 
   /** The next attempt gets an epoch after which no other has written the table. */
@@ -184,7 +205,7 @@ final class LoneWrite implements Execution {
         });
   }
 
-  private Execution send(Statement.Write write, byte[] request) {
+  private Execution send(Statement.Write write, byte[] request, @Nullable ReturnedRows rows) {
     planning.close();
     return Pending.after(
         session.changes().write(reserved == null ? request : reserved.holder().sign(request)),
@@ -197,7 +218,13 @@ final class LoneWrite implements Execution {
               reserved.used();
             }
           }
-          return Writes.done(write, Transaction.rowCount(result));
+          if (rows == null || unfinished) {
+            return Writes.done(write, Transaction.rowCount(result));
+          }
+          // No client must take a failure to read the rows for one to write them.
+          session.changes().setCommittedEarly(true);
+          giveTableBack();
+          return Writes.done(write, rows);
         });
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.query.Step;
+import io.tidemark.query.write.ReturnedRows;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -34,6 +37,7 @@ final class Writes {
       Vector[] parameters,
       boolean alone) {
     checkWritable(session);
+    Returning returning = planning.plan().returning();
     if (planning.snapshot().isTimeAhead() && expressionsOf(write).anyMatch(Expr::usesNow)) {
       planning.snapshot().checkTime();
     }
@@ -52,6 +56,11 @@ final class Writes {
     transaction.keep(snapshot);
     transaction.claims().add(session.actor(), planning.plan().needs());
     Transaction writes = transaction.writes();
+    if (returning != null) {
+      return Pending.afterCancellable(
+          startOn(background, () -> writes.execute(write, returning, catalog, context, background)),
+          rows -> done(write, rows));
+    }
     return Pending.afterCancellable(
         startOn(background, () -> writes.execute(write, catalog, context, background)),
         count -> creation == null ? done(write, count) : Execution.done(Executions.queryTag(count)));
@@ -113,6 +122,25 @@ final class Writes {
           case Statement.Truncate _ -> "TRUNCATE TABLE";
         };
     return Execution.done(write instanceof Statement.Truncate ? verb : verb + count);
+  }
+
+  static Execution done(Statement.Write write, ReturnedRows rows) {
+    return new Execution() {
+      @Override
+      public Step next() {
+        return rows.next();
+      }
+
+      @Override
+      public String tag(long rowsSent) {
+        return Writes.done(write, rows.count()).tag(rowsSent);
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 
   /** Starts work on another thread. Cancelling the result cancels the work's own future. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -49,6 +50,7 @@ public record Plan(
     Needs needs,
     List<SqlException> warnings,
     Statement.@Nullable Create creation,
+    @Nullable Returning returning,
     long bytes) {
   /** What the objects take that every plan has. */
   static final long LEAST_BYTES = 1 << 10;
@@ -63,7 +65,7 @@ public record Plan(
       @Nullable PreparedQuery query,
       List<SessionCall> calls,
       boolean usesShards) {
-    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), null, 0);
+    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), null, null, 0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
@@ -82,6 +84,7 @@ public record Plan(
         needs,
         bound.warnings(),
         bound.creation(),
+        plan.returning,
         Math.max(
             LEAST_BYTES,
             bytesOf(
@@ -145,7 +148,8 @@ public record Plan(
       case Statement.Write write -> {
         SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
         Statement rest = calls.extractFrom(write);
-        yield new Plan(rest, types, null, null, calls.found(), true);
+        Returning returning = bound.returning() == null ? null : calls.extractFrom(bound.returning());
+        yield new Plan(rest, types, returning == null ? null : returning.columns(), null, calls.found(), true, Needs.NONE, List.of(), null, returning, 0);
       }
       case Statement.CopyIn _ -> new Plan(statement, types, null, null, List.of(), true);
       default -> new Plan(statement, types, null, null, List.of(), false);
@@ -215,7 +219,7 @@ public record Plan(
   /** Returns the plan of a FETCH for one cursor's rows. */
   public Plan withColumns(List<Column> rows) {
     return new Plan(
-        statement, parameterTypes, rows, query, calls, usesShards, needs, warnings, creation, bytes);
+        statement, parameterTypes, rows, query, calls, usesShards, needs, warnings, creation, returning, bytes);
   }
 
   /** Returns whether it takes far more memory than a connection is charged for. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -154,6 +155,10 @@ public record SessionCall(
             case Statement.Truncate _ -> write;
           };
       return found.isEmpty() ? write : rest;
+    }
+
+    Returning extractFrom(Returning returning) {
+      return new Returning(Expr.map(returning.values(), this::inWrite), returning.columns());
     }
 
     private Expr inWrite(Expr expression) {

@@ -89,6 +89,8 @@ record ChangeRules(Catalog catalog, Rights rights) {
         catalog.roles().require(change.owner());
         owned(change.name()).ifPresent(relation -> give(relation, change.owner()));
       }
+      case AccessChange.Comment comment -> owned(comment.name());
+      case AccessChange.CommentOnSchema comment -> ownedSchema(comment.name());
       case AccessChange.ReassignOwned change -> {
         change.roles().forEach(this::requireActsAs);
         ownedBy(change.owners()).forEach(relation -> give(relation, change.heir()));

@@ -84,6 +84,9 @@ public final class DdlWords {
               + (change.ofSchemas() ? " ON SCHEMAS" : " ON TABLES")
               + grantees(change.grants(), change.grantees());
       case AccessChange.ChangeOwner change -> change.name() + " OWNER TO " + change.owner();
+      case AccessChange.Comment comment ->
+          comment.name() + (comment.column().isEmpty() ? "" : "." + comment.column());
+      case AccessChange.CommentOnSchema comment -> "SCHEMA " + comment.name();
       case AccessChange.ReassignOwned change -> listed(change.owners()) + " TO " + change.heir();
       case AccessChange.DropOwned drop -> listed(drop.roles());
       case AccessChange.CreateSchema create -> create.name();

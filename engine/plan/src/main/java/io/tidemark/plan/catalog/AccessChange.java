@@ -180,6 +180,37 @@ public sealed interface AccessChange extends Statement.Ddl {
     }
   }
 
+  /**
+   * COMMENT on a relation, or on one of its columns. An empty text removes it.
+   *
+   * @param column is empty for the relation itself
+   */
+  record Comment(ObjectKind kind, QualifiedName name, String column, String text)
+      implements AccessChange {
+    @Override
+    public List<String> roles() {
+      return List.of();
+    }
+
+    @Override
+    public String tag() {
+      return "COMMENT";
+    }
+  }
+
+  /** COMMENT ON SCHEMA. An empty text removes it. */
+  record CommentOnSchema(String name, String text) implements AccessChange {
+    @Override
+    public List<String> roles() {
+      return List.of();
+    }
+
+    @Override
+    public String tag() {
+      return "COMMENT";
+    }
+  }
+
   /** REASSIGN OWNED. */
   record ReassignOwned(List<String> owners, String heir) implements AccessChange {
     @Override

@@ -21,6 +21,7 @@ final class DdlTargets {
       case Statement.ReconnectSource change -> List.of(change.source().qualifiedName());
       case AccessChange.ChangeRights change -> change.relations();
       case AccessChange.ChangeOwner change -> List.of(change.name());
+      case AccessChange.Comment comment -> List.of(comment.name());
       case Statement.Create _,
           Statement.Replace _,
           AccessChange.ChangeUser _,
@@ -31,6 +32,7 @@ final class DdlTargets {
           AccessChange.CreateSchema _,
           AccessChange.AlterSchema _,
           AccessChange.DropSchemas _,
+          AccessChange.CommentOnSchema _,
           Statement.ChangeBackup _,
           Statement.AcceptAllState _,
           Statement.FinalizeUpgrade _,

@@ -61,6 +61,10 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
         }
       }
       case AccessChange.ChangeOwner _, AccessChange.CreateSchema _ -> found.noteRoles(step.ddl());
+      case AccessChange.CommentOnSchema comment -> found.used.add(ofSchema(comment.name()));
+      case AccessChange.Comment _ -> {
+        // It needs only its target.
+      }
       case AccessChange change -> {
         // What it does depends on all roles, or on all that a role or a schema has.
         found.noteRoles(change);

@@ -8,7 +8,7 @@ import io.tidemark.plan.catalog.ViewPurpose;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Applies the statements about roles, privileges, owners and schemas. */
+/** Applies the statements about roles, privileges, owners, schemas and comments. */
 final class AccessChanges {
   private AccessChanges() {}
 
@@ -20,12 +20,22 @@ final class AccessChanges {
           case AccessChange.ChangeRights change -> RightsChanges.apply(catalog, change);
           case AccessChange.ChangeDefaults change -> RightsChanges.apply(catalog, change);
           case AccessChange.ChangeOwner change -> OwnerChanges.apply(catalog, change);
+          case AccessChange.Comment comment -> comment(catalog, comment);
+          case AccessChange.CommentOnSchema(String name, String text) ->
+              catalog.withAccess(
+                  catalog.access().withSchema(name, catalog.access().schema(name).withComment(text)));
           case AccessChange.ReassignOwned change -> OwnerChanges.apply(catalog, change);
           case AccessChange.DropOwned drop -> OwnerChanges.apply(catalog, drop);
           case AccessChange.CreateSchema create -> SchemaChanges.apply(catalog, create);
           case AccessChange.AlterSchema alter -> SchemaChanges.apply(catalog, alter);
           case AccessChange.DropSchemas drop -> SchemaChanges.apply(catalog, drop);
         });
+  }
+
+  private static Catalog comment(Catalog catalog, AccessChange.Comment comment) {
+    Relation relation = Targets.require(catalog, comment.name(), comment.kind());
+    return catalog.withAccess(
+        catalog.access().commenting(relation.id(), comment.column(), comment.text()));
   }
 
   /** Pauses the sinks that would go on sending what their owners may no longer read. */

@@ -119,6 +119,9 @@ public final class CatalogRows {
         add(Map.of("name", "default_transaction_isolation", "setting", "repeatable read"));
         add(Map.of("name", "max_index_keys", "setting", 32));
       }
+      case "pg_description" ->
+          Description.allOf(catalog)
+              .forEach(each -> add(Map.of("objoid", each.oid(), "classoid", each.listingOid(), "objsubid", each.column(), "description", each.text())));
       case "pg_roles" -> access.roles().forEach(this::add);
       case "pg_auth_members" -> access.members().forEach(this::add);
       case "pg_default_acl" -> access.defaults().forEach(this::add);

@@ -82,7 +82,7 @@ public record ClassEntry(
     };
   }
 
-  private static int oidOf(Relation relation) {
+  static int oidOf(Relation relation) {
     return FIRST_OID + OIDS_PER_RELATION * relation.id().value();
   }
 

@@ -21,16 +21,19 @@ import org.jspecify.annotations.Nullable;
  * @param ownSchemas all schemas, or none as long as they are those that a cluster starts with
  * @param relations the lists of those on which something has been granted or revoked
  * @param database null until the first GRANT or REVOKE on it
+ * @param comments on relations, which follow them as their lists do. Each goes by its column's
+ *     name, which is empty for the relation's own.
  */
 @RecordBuilder
 public record Access(
     SortedMap<String, Schema> ownSchemas,
     SortedMap<RelationId, Acl> relations,
     List<DefaultRights> defaults,
-    @Nullable Acl database)
+    @Nullable Acl database,
+    SortedMap<RelationId, SortedMap<String, String>> comments)
     implements AccessBuilder.With {
   public static final Access INITIAL =
-      new Access(Collections.emptySortedMap(), Collections.emptySortedMap(), List.of(), null);
+      new Access(Collections.emptySortedMap(), Collections.emptySortedMap(), List.of(), null, Collections.emptySortedMap());
 
   private static final int FIRST_SCHEMA_OID = 15000;
 
@@ -91,6 +94,16 @@ public record Access(
     return withRelations(all);
   }
 
+  /** Returns it with another comment, or with an empty one none. */
+  public Access commenting(RelationId relation, String column, String text) {
+    SortedMap<RelationId, SortedMap<String, String>> all = new TreeMap<>(comments);
+    SortedMap<String, String> own =
+        new TreeMap<>(all.getOrDefault(relation, Collections.emptySortedMap()));
+    own.compute(column, (_, _) -> text.isEmpty() ? null : text);
+    all.compute(relation, (_, _) -> own.isEmpty() ? null : own);
+    return withComments(all);
+  }
+
   /** Returns the rule for some objects, which may say nothing. */
   public DefaultRights defaultsFor(String owner, String schema, boolean ofSchemas) {
     DefaultRights usual = DefaultRights.usual(owner, schema, ofSchemas);
@@ -115,12 +128,20 @@ public record Access(
 
   /** Returns it once some relations are gone, and others have taken the places of some. */
   public Access after(Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
-    if (gone.stream().noneMatch(relations::containsKey)) {
-      return this;
+    return withRelations(after(relations, gone, successors))
+        .withComments(after(comments, gone, successors));
+  }
+
+  private static <T> SortedMap<RelationId, T> after(
+      SortedMap<RelationId, T> before,
+      Collection<RelationId> gone,
+      Map<RelationId, RelationId> successors) {
+    if (gone.stream().noneMatch(before::containsKey)) {
+      return before;
     }
-    SortedMap<RelationId, Acl> all = new TreeMap<>();
-    relations.forEach((id, acl) -> all.put(successors.getOrDefault(id, id), acl));
+    SortedMap<RelationId, T> all = new TreeMap<>();
+    before.forEach((id, value) -> all.put(successors.getOrDefault(id, id), value));
     gone.forEach(all::remove);
-    return withRelations(all);
+    return all;
   }
 }

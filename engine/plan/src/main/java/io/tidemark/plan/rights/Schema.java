@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param granted null until the first GRANT or REVOKE
  */
 @RecordBuilder
-public record Schema(int oid, String owner, @Nullable Acl granted) implements SchemaBuilder.With {
+public record Schema(int oid, String owner, @Nullable Acl granted, String comment) implements SchemaBuilder.With {
+  public Schema(int oid, String owner, @Nullable Acl granted) {
+    this(oid, owner, granted, "");
+  }
+
   public Acl acl() {
     return granted == null ? Acl.of(owner, Privilege.ON_SCHEMAS) : granted;
   }
 
   public Schema ownedBy(String heir) {
-    return new Schema(oid, heir, granted == null ? null : granted.passedOn(owner, heir));
+    return new Schema(oid, heir, granted == null ? null : granted.passedOn(owner, heir), comment);
   }
 }

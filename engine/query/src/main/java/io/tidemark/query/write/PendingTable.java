@@ -184,7 +184,7 @@ final class PendingTable {
    * Runs an UPDATE or DELETE, once {@link #checkKeys} has run, and completes with its row count.
    */
   CompletableFuture<Long> edit(
-      Statement.Write write, Catalog catalog, QueryContext context, StatementRun run) {
+      Statement.Write write, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
     requireAllRows();
     seenEpoch = context.epoch();
     deletedKeys = write instanceof Statement.Delete ? deletedKeys : null;
@@ -194,8 +194,17 @@ final class PendingTable {
         new TableChange(table, new RowLog(table, new WriteBudget()), new RowLog(table, budget));
     edit.applyTo(own, ofOwn);
     TableChange ofEpoch = new TableChange(table, budget);
+    Supplier<Long> finish =
+        () -> {
+          if (returned != null) {
+            Stream.of(ofEpoch, ofOwn)
+                .map(write instanceof Statement.Delete ? TableChange::removed : TableChange::added)
+                .forEach(rows -> rows.batches().forEach(returned::add));
+          }
+          return record(edit, ofOwn, ofEpoch);
+        };
     if (mode == TableWrites.Mode.TRUNCATING) {
-      return CompletableFuture.completedFuture(record(edit, ofOwn, ofEpoch));
+      return CompletableFuture.completedFuture(finish.get());
     }
     // The condition must not see rows that are gone, because it might fail on them.
     Rel plan = removedRows.isEmpty() ? edit.matching() : edit.candidates();
@@ -203,7 +212,7 @@ final class PendingTable {
             new PlannedQuery(plan, catalog),
             context,
             rows -> edit.apply(withoutRemoved(rows), ofEpoch))
-        .thenApply(_ -> record(edit, ofOwn, ofEpoch));
+        .thenApply(_ -> finish.get());
   }
 
   /**
@@ -239,13 +248,14 @@ final class PendingTable {
     }
     List<Proposals> earlier = List.copyOf(deferred);
     deferred.clear();
-    return merge(earlier, false, context, run).thenCompose(_ -> checkKeys(context, run));
+    return merge(earlier, false, context, run, null).thenCompose(_ -> checkKeys(context, run));
   }
 
   /** Runs statements with ON CONFLICT at the epoch, and completes with their row count. */
   CompletableFuture<Long> merge(
-      List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run) {
+      List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
     requireAllRows();
+    deletedKeys = null;
     seenEpoch = context.epoch();
     HeapShard seen = new HeapShard();
     Consumer<Batch> see =
@@ -274,6 +284,9 @@ final class PendingTable {
       TableChange change = merge.change(true);
       change.removed().batches().forEach(this::remove);
       change.added().batches().forEach(unchecked::add);
+      if (returned != null) {
+        change.added().batches().forEach(returned::add);
+      }
       mode = mode == TableWrites.Mode.PLAIN ? TableWrites.Mode.MERGED : mode;
       return merge.rowCount();
     });

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -57,7 +58,7 @@ public final class PendingWrites implements Transaction {
           if (write instanceof Statement.Insert insert) {
             writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
             return writes
-                .insertQuery(insert, catalog, context, run)
+                .insertQuery(insert, catalog, context, run, null)
                 .thenCompose(_ -> writes.prepare())
                 .thenApply(_ -> writes.request());
           }
@@ -72,26 +73,38 @@ public final class PendingWrites implements Transaction {
   @Override
   public CompletableFuture<Long> execute(
       Statement.Write write, Catalog catalog, QueryContext context, Executor executor) {
+    return StatementRun.start(executor, run -> execute(write, catalog, context, run, null));
+  }
+
+  @Override
+  public CompletableFuture<ReturnedRows> execute(
+      Statement.Write write, Returning returning, Catalog catalog, QueryContext context, Executor executor) {
     return StatementRun.start(
         executor,
         run -> {
-          if (write instanceof Statement.Truncate truncate) {
-            truncate(truncate, catalog);
-            return CompletableFuture.completedFuture(0L);
-          }
-          if (write instanceof Statement.Insert insert && insert.onConflict() != null) {
-            return insertQuery(insert, catalog, context, run);
-          }
-          PendingTable table = pending(TableChange.tableIn(catalog, write.table()));
-          return atEpoch(
-              table,
-              context,
-              run,
-              () ->
-                  write instanceof Statement.Insert insert
-                      ? insertQuery(insert, catalog, context, run)
-                      : table.edit(write, catalog, context, run));
+          ReturnedRows returned = new ReturnedRows(returning, context, budget);
+          return execute(write, catalog, context, run, returned).thenApply(_ -> returned);
         });
+  }
+
+  private CompletableFuture<Long> execute(
+      Statement.Write write, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
+    if (write instanceof Statement.Truncate truncate) {
+      truncate(truncate, catalog);
+      return CompletableFuture.completedFuture(0L);
+    }
+    if (write instanceof Statement.Insert insert && insert.onConflict() != null) {
+      return insertQuery(insert, catalog, context, run, returned);
+    }
+    PendingTable table = pending(TableChange.tableIn(catalog, write.table()));
+    return atEpoch(
+        table,
+        context,
+        run,
+        () ->
+            write instanceof Statement.Insert insert
+                ? insertQuery(insert, catalog, context, run, returned)
+                : table.edit(write, catalog, context, run, returned));
   }
 
   /** Runs a statement over the table's earlier writes, and checks the keys that it adds. */
@@ -208,7 +221,7 @@ public final class PendingWrites implements Transaction {
   }
 
   private CompletableFuture<Long> insertQuery(
-      Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run) {
+      Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
     for (RelationId read : RelationsRead.all(insert.rows(), catalog)) {
       PendingTable written = tables.get(read);
       if (written != null && !written.isEmpty()) {
@@ -225,13 +238,13 @@ public final class PendingWrites implements Transaction {
       Proposals proposals = new Proposals(insert.onConflict(), table.budget());
       return run.drain(query, context, rows -> proposals.add(target, rows))
           .thenCompose(_ ->
-              table.tryToDefer(proposals)
+              returned == null && table.tryToDefer(proposals)
                   ? deferred(table, proposals.rows().rowCount())
                   : atEpoch(
                       table,
                       context,
                       run,
-                      () -> table.merge(List.of(proposals), true, context, run)));
+                      () -> table.merge(List.of(proposals), true, context, run, returned)));
     }
     AtomicLong count = new AtomicLong();
     return run.drain(
@@ -240,7 +253,11 @@ public final class PendingWrites implements Transaction {
             (rows, first) -> {
               // Rows may share a long value, and take far more once they are encoded.
               int end = RowLog.endOfPart(rows, first);
-              table.insert(RowLog.slice(target.types(), rows, first, end));
+              Batch part = RowLog.slice(target.types(), rows, first, end);
+              table.insert(part);
+              if (returned != null) {
+                returned.add(part);
+              }
               count.addAndGet(end - first);
               return end;
             },

@@ -94,6 +94,9 @@ accessChange
   | 'alter' 'schema' name ('rename' 'to' name | 'owner' 'to' role)            # alterSchema
   | 'drop' 'schema' ('if' exists='exists')? name (',' name)*
       (cascade='cascade' | 'restrict')?                                       # dropSchemas
+  | 'comment' 'on' ((kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
+      | kind='index' | column='column') qualifiedName | 'function' signature | 'schema' name)
+      'is' (STRING | 'null')                                                  # comment
   ;
 
 functionDefinition: parameters 'returns' type functionOption* ('return' expression)?;
@@ -143,14 +146,15 @@ optionValue: STRING | sign=('-' | '+')? NUMBER | label;
 
 write
   : ('with' commonTable (',' commonTable)*)? 'insert' 'into' qualifiedName ('as' name)? nameList?
-      (query | 'default' 'values') onConflict?                                # insert
+      (query | 'default' 'values') onConflict? returning?                     # insert
   | 'truncate' 'table'? 'only'? qualifiedName (',' 'only'? qualifiedName)*
       (('restart' | 'continue') 'identity')? ('cascade' | 'restrict')?        # truncate
   | 'update' qualifiedName ('as'? name)?
-      'set' assignment (',' assignment)* ('where' expression)?                # update
-  | 'delete' 'from' qualifiedName ('as'? name)? ('where' expression)?         # delete
+      'set' assignment (',' assignment)* ('where' expression)? returning?     # update
+  | 'delete' 'from' qualifiedName ('as'? name)? ('where' expression)? returning? # delete
   ;
 
+returning: 'returning' target (',' target)*;
 assignment: name '=' cell | nameList '=' 'row'? row;
 
 onConflict
@@ -404,7 +408,7 @@ bareLabel
   | 'returns' | 'security' | 'stable' | 'strict' | 'volatile'
   | 'cube' | 'grouping' | 'rollup' | 'sets'
   | 'owned' | 'owner' | 'reassign' | 'schemas'
-  | 'cursor' | 'declare' | 'forward' | 'hold' | 'insensitive' | 'move' | 'scroll'
+  | 'comment' | 'cursor' | 'declare' | 'forward' | 'hold' | 'insensitive' | 'move' | 'scroll'
   ;
 
 reserved

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.catalog.Returning;
 import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -19,8 +20,9 @@ public record BoundStatement(
     List<SqlType> parameterTypes,
     List<Relation> named,
     List<SqlException> warnings,
-    Statement.@Nullable Create creation) {
+    Statement.@Nullable Create creation,
+    @Nullable Returning returning) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
-    this(statement, parameterTypes, List.of(), List.of(), null);
+    this(statement, parameterTypes, List.of(), List.of(), null, null);
   }
 }

@@ -281,10 +281,16 @@ public final class CatalogTerms {
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
       case "pg_get_function_result" -> lookUp(id(first), descriptions.get().results());
       case "pg_get_function_arguments" -> lookUp(id(first), descriptions.get().parameters());
-      // There are no comments, defaults, sequences or rules to describe.
-      case "obj_description",
-          "col_description",
-          "shobj_description",
+      case "obj_description", "col_description" -> {
+        Expr key = Terms.cast(id(first), SqlType.TEXT);
+        for (Expr part : arguments.subList(1, arguments.size())) {
+          Expr word = Terms.cast(name.startsWith("col") ? id(part) : typing.settle(part), SqlType.TEXT);
+          key = call("||", call("||", key, text(" ")), word);
+        }
+        yield lookUp(key, descriptions.get().comments());
+      }
+      // There are no defaults, sequences or rules to describe, nor comments on roles.
+      case "shobj_description",
           "pg_get_expr",
           "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns",

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.postgres.Description;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
@@ -145,6 +146,19 @@ public final class Descriptions {
                   key(index)));
       for (int i = 0; i < index.key().size(); i++) {
         texts.put(index.oid() + " " + (i + 1), quoted(index.columns().get(i).name()));
+      }
+    }
+    return texts;
+  }
+
+  /** Returns each comment under "id column", and an object's also under "id" and "id pg_class". */
+  Map<String, String> comments() {
+    Map<String, String> texts = new LinkedHashMap<>();
+    for (Description each : Description.allOf(catalog)) {
+      texts.put(each.oid() + " " + each.column(), each.text());
+      if (each.column() == 0) {
+        texts.put(each.oid() + " " + each.listing(), each.text());
+        texts.put(String.valueOf(each.oid()), each.text());
       }
     }
     return texts;

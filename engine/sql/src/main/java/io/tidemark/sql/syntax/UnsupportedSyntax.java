@@ -17,7 +17,7 @@ final class UnsupportedSyntax {
   private static final List<Phrase> STATEMENTS =
       phrases(
           """
-          analyse, analyze, call, checkpoint, cluster, comment, do,
+          analyse, analyze, call, checkpoint, cluster, comment = this form of COMMENT, do,
           declare ? scroll = a cursor with SCROLL, declare ? insensitive scroll = a cursor with SCROLL,
           declare ? binary = a BINARY cursor,
           execute,
@@ -56,7 +56,7 @@ final class UnsupportedSyntax {
           """
           with ties, with no data,
           tablesample, for update, for no key update, for share, for key share,
-          returning, overriding, current of,
+          overriding, current of,
           group by all, not similar to = SIMILAR TO, similar to, overlaps, placing, variadic, current_time,
           unique, check, references, foreign key, generated, inherits, partition by, partition of,
           tablespace, deferrable, initially, and chain, and no chain, force quote, force null,

@@ -1,5 +1,10 @@
 package io.tidemark.systemtests.sql;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import java.sql.Types;
 import java.sql.ResultSet;
 import java.sql.PreparedStatement;
@@ -126,6 +131,42 @@ class TeamsTest {
       answers.add(rows);
     }
     assertThat(answers.getLast()).isEqualTo(answers.getFirst());
+  }
+
+  @Test
+  void loneWritesWithReturningEachGetANumberOfTheirOwn() throws Exception {
+    try (Connection admin = servers.cluster().connect(0)) {
+      Answer.of(admin, "CREATE TABLE public.counter (k int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)");
+    }
+    List<Callable<List<Integer>>> clients = new ArrayList<>();
+    for (int client = 0; client < 6; client++) {
+      int node = client % servers.nodes();
+      String sql =
+          client < 4
+              ? "UPDATE counter SET n = n + 1 WHERE k = 1 RETURNING n"
+              : "INSERT INTO counter VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = counter.n + 1 RETURNING n";
+      clients.add(() -> {
+        List<Integer> numbers = new ArrayList<>();
+        try (Connection own = servers.cluster().connect(node);
+            PreparedStatement next = own.prepareStatement(sql)) {
+          while (numbers.size() < 8) {
+            try (ResultSet row = next.executeQuery()) {
+              numbers.add(row.next() ? row.getInt(1) : 0);
+            } catch (SQLException e) {
+              assertThat(e.getSQLState()).isEqualTo("40001");
+            }
+          }
+        }
+        return numbers;
+      });
+    }
+    List<Integer> all = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<List<Integer>> each : threads.invokeAll(clients)) {
+        all.addAll(each.get());
+      }
+    }
+    assertThat(all).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 48).boxed().toList());
   }
 
   private Optional<String> difference(String line) throws IOException {

@@ -38,6 +38,10 @@ def use_psycopg2():
         connection.rollback()
         cursor.execute("SELECT sum(n) FROM from_psycopg2")
         same(cursor.fetchall(), [(10,)])
+        with connection.cursor("named") as named:
+            named.itersize = 3
+            named.execute("SELECT n FROM from_psycopg2 WHERE n > %s ORDER BY n", (0,))
+            same(list(named), [(1,), (2,), (3,), (4,)])
         connection.commit()
         cursor.execute("DROP TABLE from_psycopg2")
 
@@ -57,6 +61,10 @@ def use_psycopg():
             with cursor.copy("COPY from_psycopg FROM STDIN") as copy:
                 copy.write_row((10,))
         same(connection.execute("SELECT sum(n) FROM from_psycopg").fetchone(), (55,))
+        with connection.cursor("held", withhold=True, binary=True) as held:
+            held.execute("SELECT n FROM from_psycopg WHERE n > %s ORDER BY n", (7,))
+            same(connection.execute("DELETE FROM from_psycopg WHERE n = %s RETURNING n + %s", (9, 1)).fetchall(), [(10,)])
+            same(held.fetchmany(2) + held.fetchall(), [(8,), (9,), (10,)])
         try:
             connection.execute("INSERT INTO from_psycopg VALUES (1)")
             raise AssertionError("a duplicate was accepted")
@@ -76,6 +84,8 @@ async def use_asyncpg():
         # An array of numbers makes the driver look its type up in the catalog.
         query = "SELECT array_agg(price ORDER BY id DESC) FROM items WHERE id = ANY($1)"
         same(await pool.fetchval(query, [1, 2, 3]), [Decimal(200), Decimal("10.5")])
+        query = "SELECT array_agg(attname) FROM pg_attribute WHERE attrelid = 'items'::regclass AND attnum = 1"
+        same(await pool.fetchval(query), ["id"])
         await pool.execute("CREATE TABLE from_asyncpg (n int PRIMARY KEY)")
         await pool.executemany("INSERT INTO from_asyncpg VALUES ($1)", [(n,) for n in range(100)])
         async with pool.acquire() as connection, connection.transaction():

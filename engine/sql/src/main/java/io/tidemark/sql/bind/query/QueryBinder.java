@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -60,6 +61,11 @@ public final class QueryBinder {
   /** Returns a binder for a clause's expressions, whose subqueries come back here. */
   public ExpressionBinder expressions(Scope scope, Clause clause) {
     return new ExpressionBinder(binding, scope, clause, this::bind);
+  }
+
+  /** Binds the list of RETURNING. */
+  public List<OutputColumn> returned(List<TargetContext> targets, Scope scope) {
+    return TargetList.bind(targets, true, scope, expressions(scope, Clause.plain("RETURNING")), binding);
   }
 
   public BoundQuery bind(QueryContext query, Scope outer) {

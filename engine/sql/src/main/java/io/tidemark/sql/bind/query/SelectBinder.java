@@ -81,7 +81,7 @@ final class SelectBinder {
     Scope scope = outer.nest(from.names());
     ExpressionBinder expressions =
         queries.expressions(scope, new Clause("SELECT", aggregates, windows));
-    List<OutputColumn> written = targets(scope, expressions);
+    List<OutputColumn> written = TargetList.bind(select.target(), !select.from().isEmpty(), scope, expressions, binding);
     node = from.node();
     if (select.where != null) {
       filter(expressions.in(Clause.plain("WHERE")).condition(select.where));
@@ -135,29 +135,6 @@ final class SelectBinder {
     return new BoundQuery(
         ordering.sort(node, SortItem.order(order, this::columnOf), inputOrder(), outer, queries),
         OutputColumn.withValues(outputs, Expr.map(OutputColumn.values(outputs), this::valueOf)));
-  }
-
-  private List<OutputColumn> targets(Scope scope, ExpressionBinder expressions) {
-    List<OutputColumn> outputs = new ArrayList<>();
-    for (TargetContext target : select.target()) {
-      if (target.expression() != null) {
-        Expr value = expressions.bind(target.expression());
-        ParserRuleContext alias = target.label() != null ? target.label() : target.bareLabel();
-        String name =
-            alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
-        outputs.add(new OutputColumn(name, value));
-      } else if (target.qualifiedName() != null) {
-        outputs.addAll(scope.table(Names.parts(target.qualifiedName())).columns());
-      } else if (select.from().isEmpty()) {
-        throw Errors.syntax("SELECT * with no tables specified is not valid");
-      } else {
-        outputs.addAll(scope.names().columns());
-      }
-      if (outputs.size() > StatementLimits.COLUMNS) {
-        throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");
-      }
-    }
-    return outputs;
   }
 
   private static List<Expr> each(

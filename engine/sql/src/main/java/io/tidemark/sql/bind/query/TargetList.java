@@ -1,5 +1,13 @@
 package io.tidemark.sql.bind.query;
 
+import org.antlr.v4.runtime.ParserRuleContext;
+import java.util.ArrayList;
+import io.tidemark.sql.syntax.StatementLimits;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.sql.bind.scalar.OutputNames;
+import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Binding;
 import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Errors;
@@ -24,6 +32,30 @@ final class TargetList {
     this.outputs = outputs;
     this.expressions = expressions;
     this.typing = typing;
+  }
+
+  /** Binds a list of outputs, in which a {@code *} needs tables. */
+  static List<OutputColumn> bind(List<TargetContext> targets, boolean hasTables, Scope scope, ExpressionBinder expressions, Binding binding) {
+    List<OutputColumn> outputs = new ArrayList<>();
+    for (TargetContext target : targets) {
+      if (target.expression() != null) {
+        Expr value = expressions.bind(target.expression());
+        ParserRuleContext alias = target.label() != null ? target.label() : target.bareLabel();
+        String name =
+            alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
+        outputs.add(new OutputColumn(name, value));
+      } else if (target.qualifiedName() != null) {
+        outputs.addAll(scope.table(Names.parts(target.qualifiedName())).columns());
+      } else if (!hasTables) {
+        throw Errors.syntax("SELECT * with no tables specified is not valid");
+      } else {
+        outputs.addAll(scope.names().columns());
+      }
+      if (outputs.size() > StatementLimits.COLUMNS) {
+        throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");
+      }
+    }
+    return outputs;
   }
 
   /** An output's name comes before an input column's. */

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.CommentContext;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -36,6 +37,7 @@ record AccessBinder(Binding binding) {
       case ChangeRightsContext rights -> new RightsBinder(this).bind(rights);
       case ChangeDefaultsContext defaults -> new RightsBinder(this).bind(defaults);
       case MoveContext move -> move(move);
+      case CommentContext comment -> CommentBinder.bind(comment, binding);
       case ReassignOwnedContext change ->
           new AccessChange.ReassignOwned(roles(change.roles()), role(change.role()));
       case DropOwnedContext drop ->

@@ -61,7 +61,7 @@ final class FilledTables {
         new Statement.Insert(new RelationId(catalog.nextId()), rows.plan(), null);
     binding.inputs().refuseMarkedTexts();
     Effects.requireKept(binding.typing().effects(), insert);
-    return new BoundStatement(insert, parameters.types(), binding.named(), List.of(), create);
+    return new BoundStatement(insert, parameters.types(), binding.named(), List.of(), create, null);
   }
 
   private static void check(List<Column> columns) {

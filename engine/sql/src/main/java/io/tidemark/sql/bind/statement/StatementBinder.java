@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import io.tidemark.sql.grammar.SqlParser.DeclareContext;
 import io.tidemark.plan.Expr;
@@ -47,13 +48,15 @@ public final class StatementBinder {
       return FilledTables.bind(create, binding, parameters);
     }
     Statement bound = bind(rule, script, binding);
+    Returning returning =
+        rule instanceof WriteContext write ? new WriteBinder(binding).returning(write) : null;
     // A view that is made of a marked text is refused when it is read.
     if (!(rule instanceof DefinitionContext)) {
       binding.inputs().refuseMarkedTexts();
     }
     Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(
-        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()), null);
+        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()), null, returning);
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {

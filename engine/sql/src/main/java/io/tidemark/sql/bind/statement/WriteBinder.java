@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.Column;
+import io.tidemark.plan.catalog.Returning;
+import io.tidemark.sql.grammar.SqlParser.ReturningContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.catalog.ColumnDefault;
@@ -78,6 +81,30 @@ final class WriteBinder {
       }
       default -> throw Errors.unknownRule(write);
     };
+  }
+
+  /** Binds the RETURNING of a write, if it has one. */
+  @Nullable Returning returning(WriteContext write) {
+    ReturningContext clause = write.getRuleContext(ReturningContext.class, 0);
+    if (clause == null) {
+      return null;
+    }
+    Relation.Table table = table(write.getRuleContext(QualifiedNameContext.class, 0), binding);
+    Scope scope = scopeOf(table, write.getRuleContext(NameContext.class, 0));
+    List<Expr> values = new ArrayList<>();
+    List<Column> columns = new ArrayList<>();
+    for (OutputColumn output : queries.returned(clause.target(), scope)) {
+      if (Subqueries.occurIn(output.value())) {
+        throw SqlException.unsupported("a subquery in RETURNING");
+      }
+      if (!Exprs.columnUses(output.value()).isEmpty()) {
+        binding.noteUsed(table);
+      }
+      Expr value = binding.catalogTerms().named(binding.typing().settle(output.value()));
+      values.add(ConstantFolding.fold(value));
+      columns.add(new Column(output.name(), value.type()));
+    }
+    return new Returning(List.copyOf(values), List.copyOf(columns));
   }
 
   static Relation.Table table(QualifiedNameContext name, Binding binding) {
