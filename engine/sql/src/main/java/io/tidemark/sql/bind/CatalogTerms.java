@@ -105,7 +105,9 @@ public final class CatalogTerms {
   /** Binds an explicit cast. */
   public Expr cast(Expr value, SqlType type) {
     if (isText(type)) {
-      return binding.typing().cast(shown(value), type);
+      // A name that is cast must become another value, or it would still be collected as a name.
+      Expr text = nameColumns.contains(value) ? call("||", value, text("")) : shown(value);
+      return binding.typing().cast(text, type);
     }
     if (type.element() != null && isText(type.element())) {
       return binding.typing().cast(named(value), type);
