@@ -85,7 +85,7 @@ async def use_asyncpg():
         query = "SELECT array_agg(price ORDER BY id DESC) FROM items WHERE id = ANY($1)"
         same(await pool.fetchval(query, [1, 2, 3]), [Decimal(200), Decimal("10.5")])
         query = "SELECT array_agg(attname) FROM pg_attribute WHERE attrelid = 'items'::regclass AND attnum = 1"
-        same(await pool.fetchval(query), ["id"])
+        same(await pool.fetchval(query), ["shop"])
         await pool.execute("CREATE TABLE from_asyncpg (n int PRIMARY KEY)")
         await pool.executemany("INSERT INTO from_asyncpg VALUES ($1)", [(n,) for n in range(100)])
         async with pool.acquire() as connection, connection.transaction():
