@@ -1,10 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.Objects;
-import io.tidemark.types.Column;
-import io.tidemark.query.write.TablesRead;
-import io.tidemark.query.write.ReturnedRows;
-import io.tidemark.plan.catalog.Returning;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -12,17 +7,22 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
+import io.tidemark.query.write.ReturnedRows;
+import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -171,10 +171,12 @@ final class LoneWrite implements Execution {
     if (returning != null) {
       Transaction writes = Transaction.begin(memory, upload, new TablesRead());
       return Pending.afterCancellable(
-          Writes.startOn(background, () -> writes.execute(write, returning, catalog, context, background)),
+          Writes.startOn(
+              background, () -> writes.execute(write, returning, catalog, context, background)),
           rows ->
               Pending.afterCancellable(
-                  Writes.startOn(background, () -> writes.prepare().thenApply(_ -> writes.request())),
+                  Writes.startOn(
+                      background, () -> writes.prepare().thenApply(_ -> writes.request())),
                   request -> send(write, request, rows)));
     }
     return Pending.afterCancellable(

@@ -1,8 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.query.Step;
-import io.tidemark.query.write.ReturnedRows;
-import io.tidemark.plan.catalog.Returning;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -12,8 +9,11 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
+import io.tidemark.query.Step;
+import io.tidemark.query.write.ReturnedRows;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
@@ -63,7 +63,8 @@ final class Writes {
     }
     return Pending.afterCancellable(
         startOn(background, () -> writes.execute(write, catalog, context, background)),
-        count -> creation == null ? done(write, count) : Execution.done(Executions.queryTag(count)));
+        count ->
+            creation == null ? done(write, count) : Execution.done(Executions.queryTag(count)));
   }
 
   /** The rows of an INSERT also carry the time for its ON CONFLICT. */

@@ -1,11 +1,11 @@
 package io.tidemark.gateway.format;
 
-import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.InputLimit;
@@ -81,8 +81,7 @@ public final class BinaryFormat {
           out.writeLong(interval.micros()).writeInt(interval.days()).writeInt(interval.months());
       case ObjectVector objects when objects.values[row] instanceof Json json ->
           out.writeByte(JSONB_VERSION).writeBytes(json.bytes, json.from, json.length());
-      case ObjectVector arrays ->
-          writeArray(type, (Vector) arrays.values[row], out);
+      case ObjectVector arrays -> writeArray(type, (Vector) arrays.values[row], out);
     }
   }
 

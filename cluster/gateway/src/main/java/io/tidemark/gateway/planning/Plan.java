@@ -1,6 +1,5 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -8,6 +7,7 @@ import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.planning.Explanations;
@@ -65,7 +65,18 @@ public record Plan(
       @Nullable PreparedQuery query,
       List<SessionCall> calls,
       boolean usesShards) {
-    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), null, null, 0);
+    this(
+        statement,
+        parameterTypes,
+        columns,
+        query,
+        calls,
+        usesShards,
+        Needs.NONE,
+        List.of(),
+        null,
+        null,
+        0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
@@ -148,8 +159,20 @@ public record Plan(
       case Statement.Write write -> {
         SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
         Statement rest = calls.extractFrom(write);
-        Returning returning = bound.returning() == null ? null : calls.extractFrom(bound.returning());
-        yield new Plan(rest, types, returning == null ? null : returning.columns(), null, calls.found(), true, Needs.NONE, List.of(), null, returning, 0);
+        Returning returning =
+            bound.returning() == null ? null : calls.extractFrom(bound.returning());
+        yield new Plan(
+            rest,
+            types,
+            returning == null ? null : returning.columns(),
+            null,
+            calls.found(),
+            true,
+            Needs.NONE,
+            List.of(),
+            null,
+            returning,
+            0);
       }
       case Statement.CopyIn _ -> new Plan(statement, types, null, null, List.of(), true);
       default -> new Plan(statement, types, null, null, List.of(), false);
@@ -219,7 +242,17 @@ public record Plan(
   /** Returns the plan of a FETCH for one cursor's rows. */
   public Plan withColumns(List<Column> rows) {
     return new Plan(
-        statement, parameterTypes, rows, query, calls, usesShards, needs, warnings, creation, returning, bytes);
+        statement,
+        parameterTypes,
+        rows,
+        query,
+        calls,
+        usesShards,
+        needs,
+        warnings,
+        creation,
+        returning,
+        bytes);
   }
 
   /** Returns whether it takes far more memory than a connection is charged for. */

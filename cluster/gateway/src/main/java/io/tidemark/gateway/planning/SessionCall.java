@@ -1,11 +1,11 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.catalog.Returning;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.bind.Terms;

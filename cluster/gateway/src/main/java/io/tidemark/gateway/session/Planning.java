@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -13,6 +12,7 @@ import io.tidemark.gateway.planning.Template;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.query.Allowance;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;

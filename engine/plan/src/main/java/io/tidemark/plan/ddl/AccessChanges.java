@@ -23,7 +23,9 @@ final class AccessChanges {
           case AccessChange.Comment comment -> comment(catalog, comment);
           case AccessChange.CommentOnSchema(String name, String text) ->
               catalog.withAccess(
-                  catalog.access().withSchema(name, catalog.access().schema(name).withComment(text)));
+                  catalog
+                      .access()
+                      .withSchema(name, catalog.access().schema(name).withComment(text)));
           case AccessChange.ReassignOwned change -> OwnerChanges.apply(catalog, change);
           case AccessChange.DropOwned drop -> OwnerChanges.apply(catalog, drop);
           case AccessChange.CreateSchema create -> SchemaChanges.apply(catalog, create);

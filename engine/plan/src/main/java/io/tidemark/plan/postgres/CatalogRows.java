@@ -1,7 +1,5 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.types.CatalogType;
-import java.util.stream.Stream;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
@@ -9,6 +7,7 @@ import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -23,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes the rows of pg_catalog's tables from one epoch's definitions. A source's options may hold
@@ -100,7 +100,18 @@ public final class CatalogRows {
         // No column has this type, but drivers take the longest name from its length.
         add(Map.of("oid", 19, "typname", "name", "typlen", 64, "typcategory", "S", "typinput", 0));
         addType(CatalogType.NAMES.sqlName(), CatalogType.NAMES.type());
-        add(Map.of("oid", WireType.oidOf(CatalogType.INT2VECTOR.type()), "typname", "int2vector", "typlen", -1, "typcategory", "A", "typinput", 0));
+        add(
+            Map.of(
+                "oid",
+                WireType.oidOf(CatalogType.INT2VECTOR.type()),
+                "typname",
+                "int2vector",
+                "typlen",
+                -1,
+                "typcategory",
+                "A",
+                "typinput",
+                0));
       }
       case "pg_proc" -> {
         new TreeMap<>(FUNCTIONS).forEach((name, oid) -> add(Map.of("oid", oid, "proname", name)));
@@ -121,7 +132,17 @@ public final class CatalogRows {
       }
       case "pg_description" ->
           Description.allOf(catalog)
-              .forEach(each -> add(Map.of("objoid", each.oid(), "classoid", each.listingOid(), "objsubid", each.column(), "description", each.text())));
+              .forEach(each ->
+                  add(
+                      Map.of(
+                          "objoid",
+                          each.oid(),
+                          "classoid",
+                          each.listingOid(),
+                          "objsubid",
+                          each.column(),
+                          "description",
+                          each.text())));
       case "pg_roles" -> access.roles().forEach(this::add);
       case "pg_auth_members" -> access.members().forEach(this::add);
       case "pg_default_acl" -> access.defaults().forEach(this::add);

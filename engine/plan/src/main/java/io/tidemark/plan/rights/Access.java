@@ -33,7 +33,12 @@ public record Access(
     SortedMap<RelationId, SortedMap<String, String>> comments)
     implements AccessBuilder.With {
   public static final Access INITIAL =
-      new Access(Collections.emptySortedMap(), Collections.emptySortedMap(), List.of(), null, Collections.emptySortedMap());
+      new Access(
+          Collections.emptySortedMap(),
+          Collections.emptySortedMap(),
+          List.of(),
+          null,
+          Collections.emptySortedMap());
 
   private static final int FIRST_SCHEMA_OID = 15000;
 

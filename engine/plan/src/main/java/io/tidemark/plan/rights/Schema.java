@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param granted null until the first GRANT or REVOKE
  */
 @RecordBuilder
-public record Schema(int oid, String owner, @Nullable Acl granted, String comment) implements SchemaBuilder.With {
+public record Schema(int oid, String owner, @Nullable Acl granted, String comment)
+    implements SchemaBuilder.With {
   public Schema(int oid, String owner, @Nullable Acl granted) {
     this(oid, owner, granted, "");
   }

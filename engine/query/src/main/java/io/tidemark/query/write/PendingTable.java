@@ -184,7 +184,11 @@ final class PendingTable {
    * Runs an UPDATE or DELETE, once {@link #checkKeys} has run, and completes with its row count.
    */
   CompletableFuture<Long> edit(
-      Statement.Write write, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      StatementRun run,
+      @Nullable ReturnedRows returned) {
     requireAllRows();
     seenEpoch = context.epoch();
     deletedKeys = write instanceof Statement.Delete ? deletedKeys : null;
@@ -253,7 +257,11 @@ final class PendingTable {
 
   /** Runs statements with ON CONFLICT at the epoch, and completes with their row count. */
   CompletableFuture<Long> merge(
-      List<Proposals> statements, boolean oneStatement, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
+      List<Proposals> statements,
+      boolean oneStatement,
+      QueryContext context,
+      StatementRun run,
+      @Nullable ReturnedRows returned) {
     requireAllRows();
     deletedKeys = null;
     seenEpoch = context.epoch();

@@ -1,9 +1,9 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.planning.PlannedQuery;
@@ -78,7 +78,11 @@ public final class PendingWrites implements Transaction {
 
   @Override
   public CompletableFuture<ReturnedRows> execute(
-      Statement.Write write, Returning returning, Catalog catalog, QueryContext context, Executor executor) {
+      Statement.Write write,
+      Returning returning,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor) {
     return StatementRun.start(
         executor,
         run -> {
@@ -88,7 +92,11 @@ public final class PendingWrites implements Transaction {
   }
 
   private CompletableFuture<Long> execute(
-      Statement.Write write, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
+      Statement.Write write,
+      Catalog catalog,
+      QueryContext context,
+      StatementRun run,
+      @Nullable ReturnedRows returned) {
     if (write instanceof Statement.Truncate truncate) {
       truncate(truncate, catalog);
       return CompletableFuture.completedFuture(0L);
@@ -221,7 +229,11 @@ public final class PendingWrites implements Transaction {
   }
 
   private CompletableFuture<Long> insertQuery(
-      Statement.Insert insert, Catalog catalog, QueryContext context, StatementRun run, @Nullable ReturnedRows returned) {
+      Statement.Insert insert,
+      Catalog catalog,
+      QueryContext context,
+      StatementRun run,
+      @Nullable ReturnedRows returned) {
     for (RelationId read : RelationsRead.all(insert.rows(), catalog)) {
       PendingTable written = tables.get(read);
       if (written != null && !written.isEmpty()) {

@@ -1,8 +1,8 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteResult;
@@ -108,7 +108,11 @@ public interface Transaction {
 
   /** Does the same for a statement with RETURNING. None of it is left for the commit to run. */
   CompletableFuture<ReturnedRows> execute(
-      Statement.Write write, Returning returning, Catalog catalog, QueryContext context, Executor executor);
+      Statement.Write write,
+      Returning returning,
+      Catalog catalog,
+      QueryContext context,
+      Executor executor);
 
   /** Inserts rows that have all of the table's columns, as COPY does. */
   void insert(Relation.Table table, Batch rows);

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -17,6 +16,7 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -103,7 +103,7 @@ public final class Binding {
     this.definesView = statement instanceof CreateViewContext;
     orderUse = definesView ? InputOrder.Use.VIEW : InputOrder.Use.QUERY;
     this.readsSources =
- statement instanceof DefinitionContext && !(statement instanceof CreateTableAsContext);
+        statement instanceof DefinitionContext && !(statement instanceof CreateTableAsContext);
     this.inputs = new Inputs(earlier, outlook.zone(), outlook.path());
     this.typing = new Typing(parameters, inputs);
     this.catalogTerms = new CatalogTerms(this, catalog, statement);

@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.catalog.Returning;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that is ready to run.

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import java.util.HashSet;
 import static io.tidemark.sql.bind.Terms.call;
 import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.failure;
@@ -23,6 +22,7 @@ import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.WireType;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -286,7 +286,8 @@ public final class CatalogTerms {
       case "obj_description", "col_description" -> {
         Expr key = Terms.cast(id(first), SqlType.TEXT);
         for (Expr part : arguments.subList(1, arguments.size())) {
-          Expr word = Terms.cast(name.startsWith("col") ? id(part) : typing.settle(part), SqlType.TEXT);
+          Expr word =
+              Terms.cast(name.startsWith("col") ? id(part) : typing.settle(part), SqlType.TEXT);
           key = call("||", call("||", key, text(" ")), word);
         }
         yield lookUp(key, descriptions.get().comments());

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.postgres.Description;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
@@ -9,6 +8,7 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.ClassEntry;
+import io.tidemark.plan.postgres.Description;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;

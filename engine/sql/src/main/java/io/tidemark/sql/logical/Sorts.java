@@ -1,19 +1,19 @@
 package io.tidemark.sql.logical;
 
-import io.tidemark.expression.function.kernel.CastContext;
-import io.tidemark.expression.function.Functions;
-import io.tidemark.types.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,8 +64,10 @@ public final class Sorts {
       return asRanking(sort, ids);
     }
     Expr.ColumnRef place = ids.next(SqlType.BIGINT);
-    Expr offset = checked(sort.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
-    Expr limit = checked(sort.limit(), Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+    Expr offset =
+        checked(sort.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+    Expr limit =
+        checked(sort.limit(), Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
     return new LogicalNode.Filter(
         new LogicalNode.Rank(
             sort.input(),
@@ -404,7 +406,6 @@ public final class Sorts {
     if (count instanceof Expr.Literal literal && literal.text() != null) {
       return Long.parseLong(literal.text());
     }
-    throw SqlException.unsupported(
-        "a LIMIT or OFFSET that is not a constant, in a view,");
+    throw SqlException.unsupported("a LIMIT or OFFSET that is not a constant, in a view,");
   }
 }

@@ -1,15 +1,15 @@
 package io.tidemark.types.text;
 
-import io.tidemark.types.LongVector;
-import java.util.stream.Collectors;
-import java.util.Arrays;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InputLimit;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays of one dimension as text: {@code {1,NULL,"a b"}}. */

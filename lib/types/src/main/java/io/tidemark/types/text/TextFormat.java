@@ -1,9 +1,9 @@
 package io.tidemark.types.text;
 
-import io.tidemark.types.CatalogType;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.CatalogType;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.Interval;

@@ -1,17 +1,5 @@
 package io.tidemark.systemtests.sql;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import java.sql.Types;
-import java.sql.ResultSet;
-import java.sql.PreparedStatement;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -23,18 +11,30 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two teams and an outsider get the same rows and errors as on PostgreSQL. Their sessions go
@@ -76,8 +76,7 @@ class TeamsTest {
   @ValueSource(strings = {"teams.txt", "tools.txt"})
   void theScriptGivesTheSameAnswers(String script) throws Exception {
     List<String> differences = new ArrayList<>();
-    for (String line :
-        Resources.readLines(Resources.getResource(script), StandardCharsets.UTF_8)) {
+    for (String line : Resources.readLines(Resources.getResource(script), StandardCharsets.UTF_8)) {
       if (line.equals("restart")) {
         disconnect();
         servers.cluster().down();
@@ -136,7 +135,9 @@ class TeamsTest {
   @Test
   void loneWritesWithReturningEachGetANumberOfTheirOwn() throws Exception {
     try (Connection admin = servers.cluster().connect(0)) {
-      Answer.of(admin, "CREATE TABLE public.counter (k int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)");
+      Answer.of(
+          admin,
+          "CREATE TABLE public.counter (k int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)");
     }
     List<Callable<List<Integer>>> clients = new ArrayList<>();
     for (int client = 0; client < 6; client++) {
@@ -166,7 +167,8 @@ class TeamsTest {
         all.addAll(each.get());
       }
     }
-    assertThat(all).containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 48).boxed().toList());
+    assertThat(all)
+        .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 48).boxed().toList());
   }
 
   private Optional<String> difference(String line) throws IOException {

@@ -1,8 +1,5 @@
 package io.tidemark.sql.bind.catalog;
 
-import io.tidemark.sql.bind.Terms;
-import io.tidemark.types.text.Identifiers;
-import java.util.TreeMap;
 import static io.tidemark.sql.bind.Terms.call;
 import static io.tidemark.sql.bind.Terms.integer;
 
@@ -11,12 +8,15 @@ import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Identifiers;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Binds the functions that return rows in a query of the catalog. */

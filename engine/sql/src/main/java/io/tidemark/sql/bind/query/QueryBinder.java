@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import com.google.common.base.Ascii;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -25,6 +24,7 @@ import io.tidemark.sql.grammar.SqlParser.SelectTermContext;
 import io.tidemark.sql.grammar.SqlParser.SetExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
 import io.tidemark.sql.grammar.SqlParser.TableTermContext;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.sql.grammar.SqlParser.ValuesTermContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.InputOrder;
@@ -65,7 +65,8 @@ public final class QueryBinder {
 
   /** Binds the list of RETURNING. */
   public List<OutputColumn> returned(List<TargetContext> targets, Scope scope) {
-    return TargetList.bind(targets, true, scope, expressions(scope, Clause.plain("RETURNING")), binding);
+    return TargetList.bind(
+        targets, true, scope, expressions(scope, Clause.plain("RETURNING")), binding);
   }
 
   public BoundQuery bind(QueryContext query, Scope outer) {

@@ -8,21 +8,18 @@ import io.tidemark.plan.Rel;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
-import io.tidemark.sql.bind.scalar.OutputNames;
 import io.tidemark.sql.bind.scalar.RowFunctions;
 import io.tidemark.sql.bind.scalar.SortItem;
 import io.tidemark.sql.bind.scalar.Windows;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
 import io.tidemark.sql.grammar.SqlParser.SelectContext;
-import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Extension;
 import io.tidemark.sql.logical.InputOrder;
@@ -30,11 +27,9 @@ import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.subquery.SubqueryJoins;
-import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one SELECT. Its clauses are all bound first, and then planned in the order they apply. */
@@ -81,7 +75,8 @@ final class SelectBinder {
     Scope scope = outer.nest(from.names());
     ExpressionBinder expressions =
         queries.expressions(scope, new Clause("SELECT", aggregates, windows));
-    List<OutputColumn> written = TargetList.bind(select.target(), !select.from().isEmpty(), scope, expressions, binding);
+    List<OutputColumn> written =
+        TargetList.bind(select.target(), !select.from().isEmpty(), scope, expressions, binding);
     node = from.node();
     if (select.where != null) {
       filter(expressions.in(Clause.plain("WHERE")).condition(select.where));

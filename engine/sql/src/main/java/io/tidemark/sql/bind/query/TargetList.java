@@ -1,26 +1,26 @@
 package io.tidemark.sql.bind.query;
 
-import org.antlr.v4.runtime.ParserRuleContext;
-import java.util.ArrayList;
-import io.tidemark.sql.syntax.StatementLimits;
-import io.tidemark.sql.grammar.SqlParser.TargetContext;
-import io.tidemark.sql.bind.scalar.OutputNames;
-import io.tidemark.sql.bind.Scope;
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.Binding;
 import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
+import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.bind.scalar.ExpressionBinder;
+import io.tidemark.sql.bind.scalar.OutputNames;
 import io.tidemark.sql.bind.scalar.Shapes;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /** A query's outputs, to which ORDER BY, DISTINCT ON and GROUP BY can refer by name or position. */
 final class TargetList {
@@ -35,7 +35,12 @@ final class TargetList {
   }
 
   /** Binds a list of outputs, in which a {@code *} needs tables. */
-  static List<OutputColumn> bind(List<TargetContext> targets, boolean hasTables, Scope scope, ExpressionBinder expressions, Binding binding) {
+  static List<OutputColumn> bind(
+      List<TargetContext> targets,
+      boolean hasTables,
+      Scope scope,
+      ExpressionBinder expressions,
+      Binding binding) {
     List<OutputColumn> outputs = new ArrayList<>();
     for (TargetContext target : targets) {
       if (target.expression() != null) {

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.CommentContext;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -12,6 +11,7 @@ import io.tidemark.sql.grammar.SqlParser.AccessChangeContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSchemaContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeDefaultsContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
+import io.tidemark.sql.grammar.SqlParser.CommentContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSchemaContext;
 import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DropOwnedContext;

@@ -6,13 +6,13 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.CommentContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlState;
 import java.util.List;
-import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.syntax.StatementLimits;
 
 /** Binds COMMENT. */
 final class CommentBinder {

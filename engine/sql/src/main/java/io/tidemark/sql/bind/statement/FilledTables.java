@@ -1,27 +1,23 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
-import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.BoundStatement;
+import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.bind.OutputColumn;
-import io.tidemark.sql.bind.Scope;
-import io.tidemark.sql.bind.query.QueryBinder;
+import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.TypeNames;
-import java.util.List;
 import java.util.ArrayList;
-import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.sql.bind.Parameters;
-import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.syntax.StatementLimits;
+import java.util.List;
 
 /** Binds CREATE TABLE AS, to an INSERT that its transaction runs right after the table's CREATE. */
 final class FilledTables {

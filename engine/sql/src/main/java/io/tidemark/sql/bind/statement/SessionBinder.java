@@ -1,9 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.types.LongVector;
-import io.tidemark.sql.grammar.SqlParser.UnlistenContext;
-import io.tidemark.sql.grammar.SqlParser.CloseContext;
-import io.tidemark.sql.grammar.SqlParser.FetchContext;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
@@ -13,9 +9,11 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BeginContext;
+import io.tidemark.sql.grammar.SqlParser.CloseContext;
 import io.tidemark.sql.grammar.SqlParser.CommitContext;
 import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
 import io.tidemark.sql.grammar.SqlParser.DiscardContext;
+import io.tidemark.sql.grammar.SqlParser.FetchContext;
 import io.tidemark.sql.grammar.SqlParser.OptionValueContext;
 import io.tidemark.sql.grammar.SqlParser.ResetContext;
 import io.tidemark.sql.grammar.SqlParser.RollbackContext;
@@ -30,7 +28,9 @@ import io.tidemark.sql.grammar.SqlParser.SetUserContext;
 import io.tidemark.sql.grammar.SqlParser.SetZoneIntervalContext;
 import io.tidemark.sql.grammar.SqlParser.ShowContext;
 import io.tidemark.sql.grammar.SqlParser.TransactionModesContext;
+import io.tidemark.sql.grammar.SqlParser.UnlistenContext;
 import io.tidemark.sql.grammar.SqlParser.VariableContext;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Identifiers;
@@ -105,7 +105,8 @@ final class SessionBinder {
     if (fetch.NUMBER() == null) {
       return fetch.all == null ? 1 : Long.MAX_VALUE;
     }
-    long count = ((LongVector) TextFormat.parse(SqlType.BIGINT, fetch.NUMBER().getText())).values[0];
+    long count =
+        ((LongVector) TextFormat.parse(SqlType.BIGINT, fetch.NUMBER().getText())).values[0];
     if (count == 0) {
       throw SqlException.unsupported("fetching a cursor's current row again");
     }

@@ -1,10 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.Returning;
-import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
-import io.tidemark.sql.grammar.SqlParser.DeclareContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
@@ -16,6 +14,8 @@ import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
+import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
+import io.tidemark.sql.grammar.SqlParser.DeclareContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
@@ -56,7 +56,12 @@ public final class StatementBinder {
     }
     Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(
-        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()), null, returning);
+        bound,
+        parameters.types(),
+        binding.named(),
+        List.copyOf(binding.warnings()),
+        null,
+        returning);
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
