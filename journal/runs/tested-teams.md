@@ -28,6 +28,7 @@ One stays open as R120: `a.b` and `public."a.b"` cannot both exist, so whoever m
 - DDL on another's relations, also as the second statement of a transaction.
 - Two sources of one name: their offsets, counts and rejected events, through `SET SCHEMA` and `DROP SCHEMA`. Rejected events keep their old name, as the manual says.
 - Swapping two tables' schemas under a view, and its `SHOW CREATE`.
+- Users, grants and views with dotted names from each of 0.1.0 to 0.5.0, after an upgrade, and two schemas with one name through a backup and a restore.
 
 ## Read, but not run
 
