@@ -63,20 +63,21 @@ public record Allocation(
     Times times = now.times();
     double fixed = Math.min(times.fixedNanos(), LONGEST_NANOS / 3);
     // Once freshness is lost, long epochs pay: they write fewer rows for each event, and wait less.
-    double affordable =
+    double lost =
         now.hasBystanders() || !timings.isBehind(now.lagMillis())
             ? 0
-            : Math.min(
-                (double) MILLISECONDS.toNanos(now.lagMillis()) / Timings.EPOCHS_IN_FLIGHT,
-                2 * Math.max(AIM_NANOS, fixed));
+            : (double) MILLISECONDS.toNanos(now.lagMillis()) / Timings.EPOCHS_IN_FLIGHT;
+    double affordable = Math.min(lost, 2 * Math.max(AIM_NANOS, fixed));
     double aim =
         Math.max(
             now.hasBystanders() ? BYSTANDERS_AIM_NANOS : AIM_NANOS, Math.max(fixed, affordable));
     boolean isFarBehind = timings.isFarBehind(now.lagMillis());
     int events =
         Math.clamp(
-            Math.min(now.events().trustedRowsIn(aim), now.elapsed().rowsIn(LONGEST_NANOS)),
-            isFarBehind ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS,
+            Math.min(
+                Math.max(now.events().trustedRowsIn(aim), worthwhileRows(now.events(), lost)),
+                now.elapsed().rowsIn(LONGEST_NANOS)),
+            now.events().floor(isFarBehind ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS),
             PlacementLimits.MOST_LANE_EVENTS);
     long deadline = timings.overhead().toNanos() + (long) Math.max(AIM_NANOS, aim);
 
@@ -130,13 +131,25 @@ public record Allocation(
 
   private static long rowsOf(Claim claim, double nanos, boolean yields) {
     if (!claim.isBuild()) {
-      return claim.price().rowsIn(nanos);
+      return Math.max(claim.price().rowsIn(nanos), worthwhileRows(claim.price(), 0));
     }
     int least =
         claim.kind() == Kind.CHEAP_BUILD ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS;
     return yields
         ? 0
-        : Math.clamp(claim.price().trustedRowsIn(nanos), least, PlacementLimits.MOST_LANE_EVENTS);
+        : Math.clamp(
+            Math.max(claim.price().trustedRowsIn(nanos), worthwhileRows(claim.price(), 0)),
+            claim.price().floor(least),
+            PlacementLimits.MOST_LANE_EVENTS);
+  }
+
+  /**
+   * Work whose fixed cost exceeds its share would otherwise get ever fewer rows, and take as long.
+   * Its rows get a part of its time, or up to two thirds if freshness is lost anyway.
+   */
+  private static long worthwhileRows(Price price, double lostNanos) {
+    double fixed = price.fixedNanos();
+    return price.rowsBeyondFixedIn(Math.clamp(lostNanos, fixed / (PARTS - 1), 2 * fixed));
   }
 
   /** Paced views lengthen an epoch's work on purpose. */

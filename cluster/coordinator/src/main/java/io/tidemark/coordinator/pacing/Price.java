@@ -7,9 +7,12 @@ import java.util.List;
  * What the last few epochs have spent on one kind of work.
  *
  * @param samples oldest first
+ * @param anchor the first sample of about the present size
+ * @param fixedNanos the part of an epoch's time that fewer rows did not save, when the size last
+ *     changed. If it is wrong, the size changes again.
  */
-record Price(List<Sample> samples) {
-  static final Price UNKNOWN = new Price(List.of());
+record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
+  static final Price UNKNOWN = new Price(List.of(), new Sample(0, 0), 0);
 
   /** Over how many epochs all measurements are averaged. */
   static final int EPOCHS = 4;
@@ -17,7 +20,23 @@ record Price(List<Sample> samples) {
   /** A price holds for up to so many times the rows that it was measured on. */
   static final int REACH = 8;
 
-  record Sample(double rows, double nanos) {}
+  /** Epochs that differ by less than this factor in size show mostly noise. */
+  private static final double UNLIKE = 1.75;
+
+  /** A fixed cost rests on only two samples, so it is trusted for fewer rows. */
+  private static final int FIXED_REACH = 2;
+
+  record Sample(double rows, double nanos) {
+    boolean isUnlike(Sample other) {
+      return Math.max(rows, other.rows) >= UNLIKE * Math.min(rows, other.rows);
+    }
+
+    /** Returns the time of no rows, on the line through both. */
+    double fixedNanosBeside(Sample other) {
+      double atZero = (nanos * other.rows - other.nanos * rows) / (other.rows - rows);
+      return Math.clamp(atZero, 0, Math.min(nanos, other.nanos));
+    }
+  }
 
   /**
    * Returns the price after a further epoch. A far smaller one that was soon done shows mostly its
@@ -32,8 +51,12 @@ record Price(List<Sample> samples) {
       return this;
     }
     List<Sample> next = new ArrayList<>(samples);
-    next.add(new Sample(rows, nanos));
-    return new Price(next.subList(Math.max(0, next.size() - EPOCHS), next.size()));
+    Sample last = new Sample(rows, nanos);
+    next.add(last);
+    List<Sample> kept = next.subList(Math.max(0, next.size() - EPOCHS), next.size());
+    return last.isUnlike(anchor)
+        ? new Price(kept, last, last.fixedNanosBeside(anchor))
+        : new Price(kept, anchor, Math.min(fixedNanos, nanos));
   }
 
   boolean isKnown() {
@@ -56,6 +79,25 @@ record Price(List<Sample> samples) {
   /** Does the same, as far as the price holds. */
   long trustedRowsIn(double nanos) {
     return Math.min(rowsIn(nanos), (long) (REACH * mostRows()));
+  }
+
+  /** Returns how many rows some time pays for, on top of the fixed cost. */
+  long rowsBeyondFixedIn(double nanos) {
+    if (nanos == 0 || !isKnown()) {
+      return 0;
+    }
+    Sample last = samples.getLast();
+    return (long) (last.rows * Math.min(FIXED_REACH, nanos / (last.nanos - fixedNanos)));
+  }
+
+  /**
+   * Returns a floor for the next budget. Epochs that rested on one for good would never show a fixed
+   * cost, so it gives way by half whenever the last ones were all alike.
+   */
+  int floor(int rows) {
+    return samples.size() == EPOCHS && samples.stream().noneMatch(anchor::isUnlike)
+        ? Math.clamp((long) (anchor.rows / FIXED_REACH), rows / 4, rows)
+        : rows;
   }
 
   private double mostRows() {

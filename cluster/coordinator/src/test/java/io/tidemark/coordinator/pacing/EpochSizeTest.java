@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EpochSizeTest {
   private final ModelWorker worker = new ModelWorker();
   private final List<Long> epochMillis = new ArrayList<>();
+  private final Deque<Integer> budgets = new ArrayDeque<>(List.of(0, 0, 0));
+  private long waiting;
 
   @Test
   void aBacklogMakesEpochsLongOnlyWhileTheyHaveRoomForMore() {
@@ -71,9 +73,26 @@ class EpochSizeTest {
     assertThat(lagMillisAfterLoad(0, fixedMillis, 100, bystanders)).isLessThan(5 * fixedMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"390, false", "390, true", "1000, false", "1000, true", "2000, false"})
+  void soDoThoseWhoseLanesHaveAFixedCost(long fixedMillis, boolean bystanders) {
+    assertThat(lagMillisAfterLoad(fixedMillis, 0, 100, bystanders)).isLessThan(5 * fixedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aFixedCostMayComeLaterAndGrow(boolean bystanders) {
+    for (long fixedMillis = 10; fixedMillis < 1000; fixedMillis += fixedMillis / 4) {
+      var _ = lagMillisAfterLoad(fixedMillis, 0, 200, bystanders);
+    }
+    assertThat(lagMillisAfterLoad(1000, 0, 200, bystanders)).isLessThan(5000);
+  }
+
   @Test
-  void soDoThoseWhoseLanesHaveAFixedCost() {
-    assertThat(lagMillisAfterLoad(390, 0, 100, false)).isLessThan(5 * 390);
+  void eventsThatGetDearerAreNotTakenForAFixedCost() {
+    assertThat(lagMillisAfterLoad(0, 10, 25, false)).isLessThan(1000);
+    var _ = lagMillisAfterLoad(0, 10, 3, false);
+    assertThat(epochMillis.subList(20, epochMillis.size())).allMatch(millis -> millis < 1100);
   }
 
   @Test
@@ -95,9 +114,9 @@ class EpochSizeTest {
   /** Offers a lane 20 events a millisecond for five minutes. Budgets come three epochs late. */
   private long lagMillisAfterLoad(
       long busyMillis, long waitMillis, int eventsPerMilli, boolean bystanders) {
-    long waiting = 0;
-    Deque<Integer> budgets = new ArrayDeque<>(List.of(0, 0, 0));
-    while (worker.nowNanos < Duration.ofMinutes(5).toNanos()) {
+    epochMillis.clear();
+    long endNanos = worker.nowNanos + Duration.ofMinutes(5).toNanos();
+    while (worker.nowNanos < endNanos) {
       budgets.add(eventsPerLane());
       int events = (int) Math.min(waiting, budgets.remove());
       worker.steering.bystanders(bystanders, worker.nowNanos);

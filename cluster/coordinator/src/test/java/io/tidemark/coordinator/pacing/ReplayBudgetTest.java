@@ -53,6 +53,15 @@ class ReplayBudgetTest {
   }
 
   @Test
+  void aFixedCostDoesNotBringAReplayToAHalt() {
+    for (int epoch = 0; epoch < 20; epoch++) {
+      int replayed = next(Integer.MAX_VALUE).budget();
+      var _ = after(replayed, new ViewCost(600 * MILLI + replayed * 5000L, replayed));
+    }
+    assertThat(next(Integer.MAX_VALUE).budget()).isBetween(39_000, 41_000);
+  }
+
+  @Test
   void buildsStandStillWhileLiveEventsCatchUp() {
     assertThat(goesOnAt(0, 1200)).isFalse();
     assertThat(goesOnAt(2, 0)).isTrue();
