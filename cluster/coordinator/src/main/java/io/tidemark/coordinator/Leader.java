@@ -549,7 +549,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private void adjust(boolean mayGrow) {
     Placement next =
         placementManager.step(
-            state.placement(), state.history().latest(), proposed.epoch(), mayGrow);
+            state.placement(),
+            pacing.isBehind(state.placement().grid().timings()),
+            proposed.epoch(),
+            mayGrow);
     if (next != null) {
       propose(next);
     }

@@ -42,7 +42,7 @@ class CriticalSourcesTest {
     assertThat(count("clicked") - clicked).isPositive().isLessThan((count("sold") - sold) / 5);
 
     simulation.nodes().forEach(SimulatedNode::restoreLoopSpeed);
-    logs.values().forEach(log -> log.decodeBy(() -> {}));
+    logs.values().forEach(log -> log.decodeBy(_ -> {}));
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(count("clicked")).isEqualTo(sent);
     assertThat(count("sold")).isEqualTo(sent);
@@ -85,7 +85,7 @@ class CriticalSourcesTest {
     }
     load(2);
     simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
-    logs.values().forEach(log -> log.decodeBy(() -> simulation.spend(EVENT_TIME)));
+    logs.values().forEach(log -> log.decodeBy(_ -> simulation.spend(EVENT_TIME)));
   }
 
   private void load(int seconds) {

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ final class EventLog {
   private final List<Long> ends;
   private final EventLog original;
   private Supplier<Duration> arrivalClock = () -> Duration.ZERO;
-  private Runnable decoding = () -> {};
+  private Consumer<Clock> decoding = _ -> {};
   private boolean fillsPolls;
   private long[] starts = {};
   private boolean reachable = true;
@@ -234,7 +235,7 @@ final class EventLog {
   }
 
   /** Has its readers take a step for each event, such as one that takes time. */
-  void decodeBy(Runnable step) {
+  void decodeBy(Consumer<Clock> step) {
     decoding = step;
   }
 
@@ -247,8 +248,8 @@ final class EventLog {
     return fillsPolls;
   }
 
-  void decodeOne() {
-    decoding.run();
+  void decodeOne(Clock process) {
+    decoding.accept(process);
   }
 
   /** Has it note when each further event arrives, whatever time that carries. */

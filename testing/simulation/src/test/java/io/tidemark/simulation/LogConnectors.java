@@ -71,7 +71,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
   public SourceReader reader(Relation.Source source, BitSet columns) {
     EventLog log = logs.get(source.name());
     log.noteReader();
-    return new Reader(log, source.types());
+    return new Reader(log, clock, source.types());
   }
 
   @Override
@@ -85,13 +85,15 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     private static final int EVENTS_PER_POLL = 3;
 
     private final EventLog log;
+    private final Clock clock;
     private final List<SqlType> types;
     private final SortedMap<Integer, Long> positions = new TreeMap<>();
     private final Map<Integer, Long> limits = new HashMap<>();
     private final List<Position> places = new ArrayList<>();
 
-    Reader(EventLog log, List<SqlType> types) {
+    Reader(EventLog log, Clock clock, List<SqlType> types) {
       this.log = log;
+      this.clock = clock;
       this.types = types;
     }
 
@@ -140,7 +142,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
         if (event == null || event.offset() >= end) {
           return Math.max(position, end);
         }
-        log.decodeOne();
+        log.decodeOne(clock);
         sink.claimed(partition, event.offset());
         if (log.rejects(event)) {
           sink.rejected(partition, event.offset(), "unreadable", new byte[] {'?'});

@@ -1,9 +1,11 @@
 package io.tidemark.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Channel;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
@@ -78,6 +80,19 @@ class SteeringTest {
         .containsExactly(behind);
   }
 
+  @Test
+  void aSlowWorkerIsRelievedAlthoughACriticalSourceKeepsUp() {
+    start(0.5);
+    three.runAndWait(SOURCE.formatted("calm"));
+    three.runAndWait(
+        "CREATE MATERIALIZED VIEW few WITH (priority = 'critical') AS SELECT count(*) FROM calm");
+    Clock slow = three.node(2).platform().clock();
+    log.decodeBy(
+        process -> three.simulation.spend(ofNanos(process.equals(slow) ? 300_000 : 60_000)));
+    sendFor(30);
+    assertThat(lagsMillis.getLast()).isLessThan(2000);
+  }
+
   private void resumeAfter(int seconds) {
     three.runAndWait("ALTER SOURCE s PAUSE");
     for (int tick = 0; tick < 10 * seconds; tick++) {
@@ -91,7 +106,7 @@ class SteeringTest {
     Duration price =
         TICK.multipliedBy((long) (1000 * load * LANES)).dividedBy(1000L * EVENTS_PER_TICK);
     log.fillPolls();
-    log.decodeBy(() -> three.simulation.spend(price));
+    log.decodeBy(_ -> three.simulation.spend(price));
     delayRows(() -> 0);
     three.runAndWait(SOURCE.formatted("s"));
     three.runAndWait(

@@ -31,6 +31,11 @@ record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
       return Math.max(rows, other.rows) >= UNLIKE * Math.min(rows, other.rows);
     }
 
+    /** Returns whether an earlier one had a stall or cold code, since this did as much far sooner. */
+    boolean refutes(Sample earlier) {
+      return UNLIKE * rows > earlier.rows && 2 * UNLIKE * nanos < earlier.nanos;
+    }
+
     /** Returns the time of no rows, on the line through both. */
     double fixedNanosBeside(Sample other) {
       double atZero = (nanos * other.rows - other.nanos * rows) / (other.rows - rows);
@@ -52,6 +57,7 @@ record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
     }
     List<Sample> next = new ArrayList<>(samples);
     Sample last = new Sample(rows, nanos);
+    next.removeIf(last::refutes);
     next.add(last);
     List<Sample> kept = next.subList(Math.max(0, next.size() - EPOCHS), next.size());
     return last.isUnlike(anchor)

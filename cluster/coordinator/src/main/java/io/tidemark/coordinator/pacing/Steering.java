@@ -192,6 +192,11 @@ public final class Steering {
     return paced;
   }
 
+  /** Returns whether any source is behind, whatever its priority. */
+  public boolean isBehind(Timings timings) {
+    return timings.isBehind(lagMillis);
+  }
+
   /** Returns whether all work that can wait should. */
   public boolean yields() {
     return ingest.isCatchingUp();

@@ -183,16 +183,17 @@ public final class PlacementManager {
    * Does what is due at one of the leader's checks. Returns the next placement of the same
    * generation, or null if nothing is to change.
    *
+   * @param isBehind whether any source is, since a move takes nothing from those that are not
    * @param proposedEpoch the latest epoch whose commit is in the log or on its way there
    * @param mayGrow whether the last move has taken effect, so that the next may follow
    */
   public @Nullable Placement step(
-      Placement placement, CommittedEpoch latest, long proposedEpoch, boolean mayGrow) {
+      Placement placement, boolean isBehind, long proposedEpoch, boolean mayGrow) {
     long now = clock.nanos();
     Timings timings = placement.grid().timings();
     if (now - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewedNanos = now;
-      review(placement, proposedEpoch, timings.isBehind(latest.lagMillis()));
+      review(placement, proposedEpoch, isBehind);
     }
     boolean waited = latecomers.endWaitIfOver(placement, proposedEpoch);
     boolean grow =

@@ -59,6 +59,20 @@ class EpochSizeTest {
   }
 
   @Test
+  void aColdEpochIsForgottenOnceALargerOneWasQuick() {
+    seal(1000, 2000, 0);
+    seal(4000, 80, 0);
+    assertThat(eventsPerLane()).isEqualTo(20_000);
+  }
+
+  @Test
+  void aFewCheapEventsDoNotHideWhatOthersCost() {
+    seal(1000, 800, 0);
+    seal(100, 1, 0);
+    assertThat(eventsPerLane()).isLessThan(600);
+  }
+
+  @Test
   void oneStallIsSoonForgotten() {
     seal(20_000, 3000, 0);
     for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
