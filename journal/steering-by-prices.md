@@ -9,8 +9,9 @@ So a slow link cut the budget of events to its floor, and [a second loop](bugs/R
 - **A price** is the busiest lane's time over its rows, summed over four epochs. The lanes' clocks say how long all rows took, and the views' CPU times say whose they were. The rest of an epoch's time is *fixed*.
 - **Events** get 0.4 s, or the fixed time if that is more. In a backlog they get a third of the lag, up to 0.8 s or twice the fixed time. A price is trusted for eight times the rows that it was measured on.
 - **Paced views and builds** divide what events leave of three quarters of that, and pass on what they do not need.
+- **A lane's own fixed cost** is what fewer rows did not save. Rows get at least a third as long again, and up to twice as long in a backlog. [The test run](runs/tested-steering.md) has the reasons.
 - **While epochs are slow,** none closes before the one before has sealed. In groups an epoch no longer lasts twice its commit.
-- **Only the highest priority's lag** is in the commit record, where admission, weights and transfers read it.
+- **Only the highest priority's lag** is in the commit record, where admission and transfers read it. Weights go by the worst lag.
 
 ## In the simulation
 
@@ -25,7 +26,7 @@ A simulated task can now take time. In `SteeringTest` three workers take 30,000 
 | Rows stand still for 600 ms in each 1,100; 40% | 0.3, 0.8 | 0.3, 0.9 |
 | Seconds to drain 20 s of backlog, for which the lanes need 8.6 | 9.4 | 9.6 |
 
-With two workers the backlog took 9.3 s before and 8.9 s by prices. No real backlog has been timed.
+With two workers the backlog took 9.3 s before and 8.9 s by prices.
 
 ## On real processes
 
@@ -61,7 +62,6 @@ The known issues' scripts ran on three busy CPUs. These are the worst ages in se
 
 ## What is left
 
-- A lane's own fixed cost is charged to its events. Up to 0.8 s the share of the lag makes up for that. Beyond it the budget stays at 2,000 events, where the former trials of larger epochs could find a way out.
 - All live events have one price, and `CriticalShare` still divides them on the lane. It knows each priority's bytes exactly and at once, and the leader would know neither.
 - `CostlyViews` and `SourceBacklogs` still decide who is paced. "Three times the median reader" would leave an ordinary join behind in any long backlog, or on cold nodes, and their other conditions exist to prevent that.
 - `IngestTrend` still says when builds stop waiting for a backlog. Prices cannot tell a cold node, which will soon catch up, from an overloaded one.

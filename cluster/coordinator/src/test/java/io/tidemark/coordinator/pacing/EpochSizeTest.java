@@ -45,7 +45,7 @@ class EpochSizeTest {
     assertThat(eventsPerLane()).isEqualTo(100_000);
     seal(100_000, 100, 0);
     seal(500, 10, 0);
-    assertThat(eventsPerLane()).as("after a trickle").isEqualTo(160_000);
+    assertThat(eventsPerLane()).as("after a trickle").isEqualTo(400_000);
     worker.steering.workChanged();
     assertThat(eventsPerLane()).isEqualTo(4000);
   }
