@@ -5,8 +5,8 @@ import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
-import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;

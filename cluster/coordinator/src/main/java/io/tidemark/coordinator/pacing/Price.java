@@ -31,7 +31,9 @@ record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
       return Math.max(rows, other.rows) >= UNLIKE * Math.min(rows, other.rows);
     }
 
-    /** Returns whether an earlier one had a stall or cold code, since this did as much far sooner. */
+    /**
+     * Returns whether an earlier one had a stall or cold code, since this did as much far sooner.
+     */
     boolean refutes(Sample earlier) {
       return UNLIKE * rows > earlier.rows && 2 * UNLIKE * nanos < earlier.nanos;
     }
@@ -97,8 +99,8 @@ record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
   }
 
   /**
-   * Returns a floor for the next budget. Epochs that rested on one for good would never show a fixed
-   * cost, so it gives way by half whenever the last ones were all alike.
+   * Returns a floor for the next budget. Epochs that rested on one for good would never show a
+   * fixed cost, so it gives way by half whenever the last ones were all alike.
    */
   int floor(int rows) {
     return samples.size() == EPOCHS && samples.stream().noneMatch(anchor::isUnlike)

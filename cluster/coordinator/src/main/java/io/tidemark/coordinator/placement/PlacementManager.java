@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
