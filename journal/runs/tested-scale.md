@@ -9,4 +9,4 @@ On three real nodes that gave 7 rollbacks in 60 s. Another table's writes, which
 A new leader starts that count afresh.
 
 **`WritesInDoubtTest` failed in 3 of 16 seeds,** and the product was right. The test moved all clocks by 3 s in each epoch, but an epoch's time stays within 1 s of what the other coordinators last said, which they do every 300 ms.
-In exactly those three seeds, the last epoch before the read leapt by 17 s, which puts any write in doubt. In 10 of the other 13, under 16 s had passed by the read, so that it proved nothing. The test now waits for each of two jumps of 12 s, and passed with 24 seeds.
+In exactly those three seeds, the last epoch before the read leapt by 17 s, which puts any write in doubt. In 8 of the other 13, under 16 s had passed by the read, so that it proved nothing. The test now waits for each of two jumps of 12 s, and passed with 24 seeds.
