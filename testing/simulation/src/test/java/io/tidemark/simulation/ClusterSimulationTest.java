@@ -62,10 +62,17 @@ class ClusterSimulationTest {
     check(Math.ceilDiv(SEEDS, 32), seed -> Run.besideALaggard(seed, 0));
   }
 
+  /** Six seeds in ten read a pin meanwhile, so it plays three at a time until one has. */
   @Test
   void pinsHoldBesideAViewThatIsDrivenBehind() {
-    assertThat(check(3, seed -> Run.besideALaggard(seed, 30)))
-        .anyMatch(run -> run.pinsReadWhileBehind() > 0);
+    boolean hasRead = false;
+    for (int round = 0; round < 5 && !hasRead; round++) {
+      long skipped = 3L * round;
+      hasRead =
+          check(3, seed -> Run.besideALaggard(seed + skipped, 30)).stream()
+              .anyMatch(run -> run.pinsReadWhileBehind() > 0);
+    }
+    assertThat(hasRead).as("some pin was read while the view was behind").isTrue();
   }
 
   @CanIgnoreReturnValue
