@@ -34,7 +34,6 @@ public final class WarmUp {
   private static final int CLIENTS = 12;
   private static final int CONNECTIONS_PER_CLIENT = 18;
   private static final int SHARDS = 48;
-  private static final int SERVERS = 3;
 
   /** Smaller nodes are for trials and tests, which gain more from starting at once. */
   private static final long LEAST_MEMORY_BYTES = 2L << 30;
@@ -72,10 +71,9 @@ public final class WarmUp {
             (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
     List<Level> levels = loggers.stream().map(Logger::getEffectiveLevel).toList();
     loggers.forEach(logger -> logger.setLevel(Level.OFF));
-    // A large cluster's gateways read most rows from other nodes, which three nodes never do.
     var shape =
         new ScratchCluster.Shape(
-            node.workers() < MANY_WORKERS ? SERVERS : 2 * SERVERS, SERVERS, SHARDS, WorkerGroups.GROUPED_FROM, node.credentials() != null);
+            3, 3, SHARDS, WorkerGroups.GROUPED_FROM, node.credentials() != null);
     Exception failure = null;
     long startNanos = System.nanoTime();
     try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, longest)) {
