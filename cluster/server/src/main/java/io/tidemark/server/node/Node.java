@@ -104,6 +104,10 @@ public final class Node implements AutoCloseable {
       platform.useObjectStores(ObjectStores::of);
       NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
+      if (config.lanes() == 1) {
+        // It has one CPU's worth, however many it sees, so a thread for rows would only add wake-ups.
+        platform.network().readWith(Channel.DATA, Channel.WORKER);
+      }
       Optional<Cluster> client = Roles.start(config, platform, connectors, lifecycle, warmedUp);
       Optional<Gateway> gateway =
           client.map(cluster ->

@@ -113,6 +113,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     sockets.readOn(channel, loop);
   }
 
+  /** Reads a channel's new connections on the thread that reads another's. */
+  public void readWith(Channel channel, Channel other) {
+    sockets.readOn(channel, sockets.readerOf(other));
+  }
+
   /** Returns a loop on the thread that reads a channel. A task that throws ends it. */
   public Loop loopReading(Channel channel, Consumer<Throwable> onFailure) {
     EventLoop reader = sockets.readerOf(channel);
