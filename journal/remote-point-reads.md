@@ -37,3 +37,25 @@ each round finds out of the cache, and no method has over 2% of its own.
 | A beat from 500 queries a second | On three nodes at 2,000 a second, 229 µs became 172, which is 0.11 cores. Each query would wait up to 4 ms, where it takes 0.35 ms. Not kept. |
 | Workers that read requests on a beat of their own | Not built. It would save most wake-ups, and add one or two beats to each query. |
 | Confirming with one coordinator, after telling all three | Not built. Once one is cut off, only a clock could stop it from confirming an old epoch. |
+
+## A second look, after sixteen nodes
+
+There, [remote reads took 3.6 more cores](runs/sixteen-nodes.md) while the compilers still took 1.6. **Nothing below made them cheaper.** All runs had four CPUs of a machine that was overloaded by other work.
+
+**The profile is flat.** Eight warm nodes with 2,300 queries a second each took 49 to 57 µs for a query, of which 11 to 14 were on the threads that answer reads and confirmations. Of a gateway's loop, 20% sent answers to clients, 13% sent reads and confirmations, and 11% took their answers.
+Outside the kernel and the dispatch of calls, no method had 2% of its own.
+
+**A warm-up that reads remotely gains nothing.** Among three scratch nodes every row is local, so the commit "Warm up the remote reads of a large cluster" used six, and the next takes that out again.
+Two new gateways without replicas, one of each kind and each on its own CPU, shared 6,250 queries a second. They swapped places in each run, since the first also gets the benchmark's checks. These are CPU seconds in the first 20 s of load.
+
+| Scratch nodes | The gateway's loop | Compilers |
+| --- | --- | --- |
+| 3 | 3.46, 3.16, 3.61, 3.17 | 4.23, 3.64, 4.20, 3.58 |
+| 6 | 3.07, 3.45, 3.21, 3.46 | 3.58, 4.02, 3.95, 4.34 |
+
+Either way the compilers took a third of a CPU for the first 10 s. So most of what is cold after the warm-up is something else.
+
+**Sleeping to gather messages is undecided.** The gateway's loop slept for 0.5 ms after sending a round, or the workers' thread for 1 ms after a read, or the beat was 6 ms. None moved the CPU time out of its range, but the CPUs were so full that messages gathered anyway.
+That needs idle CPUs, where a wake-up costs the most.
+
+**One gain, though not for reads.** A node with one lane now reads rows on its control loop, as a node that sees under eight CPUs did already. In one cluster of eight with 20,000 events a second, two workers with the change took 43 to 45 ms a second for both jobs, and three without it 48 to 56, over three spans of 9 s.

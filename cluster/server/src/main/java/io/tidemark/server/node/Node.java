@@ -105,7 +105,7 @@ public final class Node implements AutoCloseable {
       NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
       if (config.lanes() == 1) {
-        // It has one CPU's worth, however many it sees, so a thread for rows would only add wake-ups.
+        // It has one CPU's worth, however many it sees. A thread for rows would only add wake-ups.
         platform.network().readWith(Channel.DATA, Channel.WORKER);
       }
       Optional<Cluster> client = Roles.start(config, platform, connectors, lifecycle, warmedUp);
