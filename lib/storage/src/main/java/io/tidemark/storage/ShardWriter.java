@@ -13,6 +13,14 @@ public interface ShardWriter extends ShardReader {
   void put(TableId table, BytesVector keys, BytesVector values);
 
   /**
+   * As {@link #put}, for long values that are mostly the old ones with bytes inserted or removed.
+   * The delta then has little more than those bytes.
+   */
+  default void putSpliced(TableId table, BytesVector keys, BytesVector values) {
+    put(table, keys, values);
+  }
+
+  /**
    * Has some work change a table's values in place, during which it must not use this writer.
    * Returns false, without running it, if the table cannot be edited, as when it is partly on disk.
    */

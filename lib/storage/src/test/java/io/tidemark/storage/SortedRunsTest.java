@@ -218,7 +218,7 @@ class SortedRunsTest {
     add(1, _ -> "500000000000", 1);
     Delta delta = seal();
 
-    assertThat(delta.changes().length).isLessThan(5000);
+    assertThat(delta.changes().length).isLessThan(200);
     assertThat(RunWriter.hasRuns(shard().writer(), INDEX)).isFalse();
     BytesVector keys = new BytesVector();
     ShardReader.Stride stride =
@@ -228,6 +228,41 @@ class SortedRunsTest {
             .stride(INDEX, KeyRange.ALL, null, 500, keys, new BytesVector());
     assertThat(stride.lastKey()).isNull();
     assertThat(keys.size).isOne();
+  }
+
+  @Test
+  void scatteredChangesAndTheirMergeLogLittleMoreThanThemselves() {
+    leader = start("leader", 1 << 30);
+    fill(100_000);
+    settle();
+    seal();
+
+    long bytes = 0;
+    for (int epoch = 0; epoch < 100; epoch++) {
+      add(10, _ -> "%012d".formatted(random.nextLong(1_000_000_000_000L)), 1);
+      bytes += seal().changes().length;
+    }
+    settle();
+    bytes += seal().changes().length;
+
+    assertThat(bytes / 1000).isLessThan(200);
+    compareAll(shard().writer());
+  }
+
+  @Test
+  void aPageCanBeRevisedAnyNumberOfTimes() {
+    leader = start("leader", 1 << 30);
+    add(1, _ -> "first", 1);
+    Stamp before = seal().stamp();
+    NavigableMap<String, Long> earlier = new TreeMap<>(expected);
+
+    for (int revision = 0; revision < 1 << 16; revision++) {
+      add(1, _ -> "second", 1);
+    }
+
+    compareChanges(
+        shard().snapshot(seal().stamp()).changedSince(before.epoch(), false), expected, earlier);
+    assertThat(Rows.scan(shard().writer(), INDEX.pages())).hasSize(3);
   }
 
   @Test

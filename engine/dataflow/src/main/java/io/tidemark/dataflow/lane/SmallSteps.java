@@ -119,9 +119,19 @@ final class SmallSteps implements PendingWork, ShardWriter {
 
   @Override
   public void put(TableId table, BytesVector keys, BytesVector values) {
+    countWritten(keys, values);
+    state.put(table, keys, values);
+  }
+
+  @Override
+  public void putSpliced(TableId table, BytesVector keys, BytesVector values) {
+    countWritten(keys, values);
+    state.putSpliced(table, keys, values);
+  }
+
+  private void countWritten(BytesVector keys, BytesVector values) {
     for (int row = 0; row < keys.size; row++) {
       writtenBytes += keys.lengths[row] + (values.isNull(row) ? 0 : values.lengths[row]);
     }
-    state.put(table, keys, values);
   }
 }

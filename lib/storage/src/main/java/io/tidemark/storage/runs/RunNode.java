@@ -25,7 +25,13 @@ record RunNode(int height, Listing children, List<Run> runs) {
   static final long ROOT_ID = 1;
 
   /**
-   * Sorted changes. Neither a run nor any page is ever changed.
+   * The low bits of a page's id are its key, and the others count its revisions. So an id always
+   * stands for the same entries, while a delta need only say how they differ from the last ones.
+   */
+  static final long REVISION = 1L << 48;
+
+  /**
+   * Sorted changes. The id of its first page tells it from all other runs.
    *
    * @param reach for how many of the node's children it had entries when it was made
    */
@@ -33,7 +39,7 @@ record RunNode(int height, Listing children, List<Run> runs) {
 
   static void addKey(BytesVector keys, long id) {
     keys.reserveBytes(Long.BYTES);
-    NativeWords.write(keys.data, keys.used, id);
+    NativeWords.write(keys.data, keys.used, id & (REVISION - 1));
     keys.addWritten(Long.BYTES);
   }
 

@@ -15,6 +15,11 @@ record TreeShape(int pageBytes, int pages, int nodes, int runs) {
     return height == 1 ? pages : nodes;
   }
 
+  /** Returns into how many pages to cut entries. One has room to grow before it is cut again. */
+  int pagesFor(int bytes) {
+    return bytes <= pageBytes + pageBytes / 4 ? 1 : Math.ceilDiv(bytes, pageBytes);
+  }
+
   /**
    * Returns how many bytes of changes pay for rewriting so many children of a node. A page is
    * written whole. A node gets one more run, which should have a few pages.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * One turn's changes to a table's tree. A node keeps what it gets as runs, until they are worth
@@ -102,7 +103,8 @@ final class TreeUpdate {
       updated = workOffChildren(keep(node, changes, shares.size()));
     } else {
       if (!node.runs().isEmpty()) {
-        shares = bench.cut(takeRuns(node.runs(), changes), node.children());
+        shares = bench.cut(sum(node.runs(), changes), node.children());
+        var _ = replacePages(pagesOf(node.runs()), Span.EMPTY);
       }
       updated =
           node.height() == 1
@@ -158,15 +160,15 @@ final class TreeUpdate {
       bytes += runs.get(--kept).bytes();
     }
     List<Run> now = new ArrayList<>(runs.subList(0, kept));
+    List<Run> merged = runs.subList(kept, runs.size());
     Span run = changes;
-    if (kept < runs.size()) {
-      run = takeRuns(runs.subList(kept, runs.size()), changes);
+    if (!merged.isEmpty()) {
+      run = sum(merged, changes);
       reach = bench.cut(run, node.children()).size();
     }
+    Listing pages = replacePages(pagesOf(merged), run);
     if (!run.isEmpty()) {
-      Listing.Builder pages = new Listing.Builder(false);
-      putPages(run, Listing.NO_FENCE, pages, false);
-      now.add(new Run(pages.build(), run.bytes(), reach));
+      now.add(new Run(pages, run.bytes(), reach));
     }
     return new RunNode(node.height(), node.children(), now);
   }
@@ -196,69 +198,109 @@ final class TreeUpdate {
     return new RunNode(node.height(), updated.build(), node.runs());
   }
 
-  /** Rewrites the pages that have shares. Neighbours are cut anew together, so small ones join. */
+  /** Rewrites the pages that have shares. Each keeps its bounds, unless it gets small or large. */
   private Listing mergeIntoPages(Listing pages, List<Share> shares) {
+    long[] ids =
+        shares.stream()
+            .filter(share -> share.slot() < pages.count)
+            .mapToLong(share -> pages.id(share.slot()))
+            .toArray();
+    getPages(ids);
+    List<Span> old = new ArrayList<>();
+    for (int i = 0; i < shares.size(); i++) {
+      old.add(i < ids.length ? bench.addPages(values, i, i + 1) : Span.EMPTY);
+    }
+    keys.clear();
+    values.clear();
     Listing.Builder merged = new Listing.Builder(false);
     int done = 0;
-    for (int first = 0, end; first < shares.size(); first = end) {
+    for (int next = 0; next < shares.size(); ) {
+      int first = next;
       int slot = shares.get(first).slot();
-      for (end = first + 1; end < shares.size() && shares.get(end).slot() - end == slot - first; ) {
-        end++;
-      }
-      merged.addFrom(pages, done, slot);
-      done = Math.min(slot + end - first, pages.count);
       int mark = bench.used;
-      Span changes =
-          new Span(shares.get(first).entries().from(), shares.get(end - 1).entries().to());
-      Span rows = bench.merge(takePages(pages, slot, done), changes);
-      putPages(rows, slot == 0 ? Listing.NO_FENCE : pages.fence(slot), merged, true);
+      Span rows = Span.EMPTY;
+      do {
+        rows = bench.merge(rows, bench.merge(old.get(next), shares.get(next).entries()));
+      } while (++next < shares.size()
+          && shares.get(next).slot() - next == slot - first
+          && rows.bytes() < shape.pageBytes() / 2);
+      merged.addFrom(pages, done, slot);
+      done = Math.min(slot + next - first, pages.count);
+      addPages(
+          Arrays.copyOfRange(ids, first, first + done - slot),
+          rows,
+          slot == 0 ? Listing.NO_FENCE : pages.fence(slot),
+          merged,
+          true);
       bench.used = mark;
     }
+    state.putSpliced(table, keys, values);
     return merged.addFrom(pages, done, pages.count).build();
   }
 
-  /** Deletes runs, and returns their sum with some changes. */
-  private Span takeRuns(List<Run> runs, Span changes) {
+  /** Returns the sum of some runs and some changes. */
+  private Span sum(List<Run> runs, Span changes) {
+    getPages(pagesOf(runs));
     List<Span> spans = new ArrayList<>(List.of(changes));
-    runs.forEach(run -> spans.add(takePages(run.pages(), 0, run.pages().count)));
+    int first = 0;
+    for (Run run : runs) {
+      spans.add(bench.addPages(values, first, first + run.pages().count));
+      first += run.pages().count;
+    }
     return bench.merge(spans);
   }
 
-  /** Deletes a range of a listing's pages, and returns their entries. */
-  private Span takePages(Listing pages, int from, int to) {
+  private static long[] pagesOf(List<Run> runs) {
+    LongStream.Builder ids = LongStream.builder();
+    for (Run run : runs) {
+      for (int slot = 0; slot < run.pages().count; slot++) {
+        ids.add(run.pages().id(slot));
+      }
+    }
+    return ids.build().toArray();
+  }
+
+  private void getPages(long[] ids) {
     keys.clear();
     values.clear();
-    for (int slot = from; slot < to; slot++) {
-      RunNode.addKey(keys, pages.id(slot));
+    for (long id : ids) {
+      RunNode.addKey(keys, id);
     }
     state.get(table, keys, values);
     if (values.hasNulls) {
       throw new InvariantViolation(table + " lacks a page");
     }
-    Span entries = bench.addPages(values, 0, values.size);
+  }
+
+  /** Stores a run, which may be empty, in place of some pages. */
+  private Listing replacePages(long[] oldIds, Span run) {
+    keys.clear();
     values.clear();
-    for (int slot = from; slot < to; slot++) {
-      values.addNull();
-    }
-    state.put(table, keys, values);
-    return entries;
+    Listing.Builder pages = new Listing.Builder(false);
+    addPages(oldIds, run, Listing.NO_FENCE, pages, false);
+    state.putSpliced(table, keys, values);
+    return pages.build();
   }
 
   /**
-   * Stores entries as pages of about the same size.
+   * Cuts entries into pages of about the same size, and adds them to the next put. The first is a
+   * revision of the first old page, and the other old ones are deleted.
    *
    * @param areRows whether nothing lies below them, so that none can take a row back
    */
-  private void putPages(Span entries, byte[] firstFence, Listing.Builder pages, boolean areRows) {
-    keys.clear();
-    values.clear();
+  private void addPages(
+      long[] oldIds, Span entries, byte[] firstFence, Listing.Builder pages, boolean areRows) {
+    boolean revises = !entries.isEmpty() && oldIds.length > 0 && oldIds[0] + RunNode.REVISION > 0;
+    for (int i = revises ? 1 : 0; i < oldIds.length; i++) {
+      RunNode.addKey(keys, oldIds[i]);
+      values.addNull();
+    }
     byte[] data = bench.data;
-    int pageBytes =
-        Math.ceilDiv(
-            entries.bytes(), Math.max(1, Math.ceilDiv(entries.bytes(), shape.pageBytes())));
+    int pageBytes = Math.ceilDiv(entries.bytes(), shape.pagesFor(entries.bytes()));
     for (int at = entries.from(), last = -1; at < entries.to(); ) {
-      pages.add(last < 0 ? firstFence : Entry.separator(data, last, at), ++lastId, 0);
-      RunNode.addKey(keys, lastId);
+      long id = last < 0 && revises ? oldIds[0] + RunNode.REVISION : ++lastId;
+      pages.add(last < 0 ? firstFence : Entry.separator(data, last, at), id, 0);
+      RunNode.addKey(keys, id);
       int start = at;
       for (int end = Math.min(entries.to(), at + pageBytes); at < end; at += Entry.size(data, at)) {
         last = at;
@@ -268,7 +310,6 @@ final class TreeUpdate {
       }
       values.add(data, start, at - start);
     }
-    state.put(table, keys, values);
     budgetBytes -= entries.bytes();
   }
 
@@ -311,7 +352,7 @@ final class TreeUpdate {
     } else {
       values.add(node.encode());
     }
-    state.put(table, keys, values);
+    state.putSpliced(table, keys, values);
   }
 
   private void begin(long id) {

@@ -8,8 +8,10 @@ import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
+import io.tidemark.storage.format.Splices;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
  * run:    table | count | key... | change...
  * change: value length, or -1 to delete | patch from the key's last value
  *     or: WHOLE | last value's length | value length | patch from nothing
+ *     or: SPLICED | value length | splices of the key's last value
  * </pre>
  *
  * A row that the leader had on disk is likely to be on a replica's disk too. It is sent whole,
@@ -35,6 +38,7 @@ import java.util.function.Consumer;
  */
 final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final int WHOLE = -2;
+  private static final int SPLICED = -3;
 
   /** The slots of more keys would have left the processor's cache by the time of the put. */
   private static final int MAX_CACHED_KEYS = 8192;
@@ -82,6 +86,15 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
 
   @Override
   public void put(TableId id, BytesVector keys, BytesVector values) {
+    putAll(id, keys, values, false);
+  }
+
+  @Override
+  public void putSpliced(TableId id, BytesVector keys, BytesVector values) {
+    putAll(id, keys, values, true);
+  }
+
+  private void putAll(TableId id, BytesVector keys, BytesVector values, boolean splices) {
     if (id.inRuns()) {
       throw new InvariantViolation("rows cannot be put into " + id);
     }
@@ -103,7 +116,8 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
           table,
           last != null && last.reuse(table.rows, keys) ? last : new Probes(table.rows, keys),
           keys,
-          values);
+          values,
+          splices);
     }
   }
 
@@ -179,6 +193,10 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
 
   private void apply(Table table, Probes probes, int index, Input in) {
     int length = in.smallNumber();
+    if (length == SPLICED) {
+      applySpliced(table, probes, index, in);
+      return;
+    }
     long added = ShortRows.tryAdd(table, tables.undo, probes.probe(index), length);
     if (added != Row.NONE) {
       Patch.apply(in, Row.value(added), 0, length);
@@ -194,6 +212,14 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     Patch.apply(in, Row.value(row), oldLength, length);
   }
 
+  private void applySpliced(Table table, Probes probes, int index, Input in) {
+    long old = probes.find(index);
+    int length = in.smallNumber();
+    byte[] value = Splices.read(in, valueOf(old), length);
+    long row = table.change(probes, index, old, length, tables.undo);
+    NativeWords.store(value, 0, length, Row.value(row));
+  }
+
   private void applyWhole(Table table, Probes probes, int index, long old, Input in) {
     int oldLength = in.smallNumber();
     int length = in.smallNumber();
@@ -205,7 +231,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     }
   }
 
-  private void putRun(Table table, Probes probes, BytesVector keys, BytesVector values) {
+  private void putRun(Table table, Probes probes, BytesVector keys, BytesVector values, boolean splices) {
     DeltaRun run = DeltaRun.begin();
     tables.change(
         table.rows,
@@ -217,14 +243,14 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
               i = ShortRows.put(table, tables.undo, probes, i, to, values, run);
             }
             if (i < to) {
-              put(table, probes, i, values, run);
+              put(table, probes, i, values, splices, run);
             }
           }
         });
     run.drainTo(delta, table.id);
   }
 
-  private void put(Table table, Probes probes, int index, BytesVector values, DeltaRun run) {
+  private void put(Table table, Probes probes, int index, BytesVector values, boolean splices, DeltaRun run) {
     long old = probes.find(index);
     int oldLength = valueLength(old);
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];
@@ -234,14 +260,27 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       return;
     }
     boolean wasCold = table.isPartial && Row.version(old) < tables.diskMark;
+    byte[] base = splices && !wasCold && oldLength > 0 && length > 0 ? valueOf(old) : null;
     long row = table.change(probes, index, old, length, tables.undo);
     run.keys.bytes(Row.key(row), Row.keyLength(row));
     run.count++;
+    if (base != null) {
+      run.changes.number(SPLICED).number(length);
+      Splices.write(run.changes, base, values.data, start, start + length);
+      NativeWords.store(values.data, start, length, Row.value(row));
+      return;
+    }
     if (wasCold) {
       run.changes.number(WHOLE).number(oldLength);
       oldLength = 0;
     }
     Patch.write(run.changes.number(length), Row.value(row), oldLength, values.data, start, length);
+  }
+
+  private static byte[] valueOf(long row) {
+    byte[] value = new byte[Row.valueLength(row)];
+    Native.load(Row.value(row), value, 0, value.length);
+    return value;
   }
 
   private static int valueLength(long row) {
@@ -278,6 +317,10 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   /** Passes over a change, and returns whether it has the whole value. */
   private static boolean skipChange(Input in) {
     int length = in.smallNumber();
+    if (length == SPLICED) {
+      Splices.skip(in, in.smallNumber());
+      return false;
+    }
     boolean isWhole = length == WHOLE;
     if (isWhole) {
       in.number();
