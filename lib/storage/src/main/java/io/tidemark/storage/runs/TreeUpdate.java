@@ -104,7 +104,7 @@ final class TreeUpdate {
     } else {
       if (!node.runs().isEmpty()) {
         shares = bench.cut(sum(node.runs(), changes), node.children());
-        var _ = replacePages(pagesOf(node.runs()), Span.EMPTY);
+        var _ = replacePages(pagesOf(node.runs()), Span.EMPTY, false);
       }
       updated =
           node.height() == 1
@@ -166,7 +166,7 @@ final class TreeUpdate {
       run = sum(merged, changes);
       reach = bench.cut(run, node.children()).size();
     }
-    Listing pages = replacePages(pagesOf(merged), run);
+    Listing pages = replacePages(pagesOf(merged), run, merged.size() == 1 && isWorthSplicing(changes));
     if (!run.isEmpty()) {
       now.add(new Run(pages, run.bytes(), reach));
     }
@@ -226,12 +226,9 @@ final class TreeUpdate {
           && rows.bytes() < shape.pageBytes() / 2);
       merged.addFrom(pages, done, slot);
       done = Math.min(slot + next - first, pages.count);
-      addPages(
-          Arrays.copyOfRange(ids, first, first + done - slot),
-          rows,
-          slot == 0 ? Listing.NO_FENCE : pages.fence(slot),
-          merged,
-          true);
+      long[] oldIds = Arrays.copyOfRange(ids, first, first + done - slot);
+      long id = retire(oldIds, rows, isWorthSplicing(shares.get(first).entries()));
+      addPages(id, rows, slot == 0 ? Listing.NO_FENCE : pages.fence(slot), merged, true);
       bench.used = mark;
     }
     state.putSpliced(table, keys, values);
@@ -273,32 +270,45 @@ final class TreeUpdate {
   }
 
   /** Stores a run, which may be empty, in place of some pages. */
-  private Listing replacePages(long[] oldIds, Span run) {
+  private Listing replacePages(long[] oldIds, Span run, boolean splices) {
     keys.clear();
     values.clear();
     Listing.Builder pages = new Listing.Builder(false);
-    addPages(oldIds, run, Listing.NO_FENCE, pages, false);
+    addPages(retire(oldIds, run, splices), run, Listing.NO_FENCE, pages, false);
     state.putSpliced(table, keys, values);
     return pages.build();
   }
 
+  /** Finding the splices of many changes saves a third of the bytes for a third more time. */
+  private boolean isWorthSplicing(Span changes) {
+    return paid == Debt.RUNS || changes.bytes() <= shape.pageBytes() / 4;
+  }
+
   /**
-   * Cuts entries into pages of about the same size, and adds them to the next put. The first is a
-   * revision of the first old page, and the other old ones are deleted.
-   *
-   * @param areRows whether nothing lies below them, so that none can take a row back
+   * Returns the id for the first page of the entries that replace some pages. It may be a revision
+   * of the first old one. The others' deletion is added to the next put.
    */
-  private void addPages(
-      long[] oldIds, Span entries, byte[] firstFence, Listing.Builder pages, boolean areRows) {
-    boolean revises = !entries.isEmpty() && oldIds.length > 0 && oldIds[0] + RunNode.REVISION > 0;
+  private long retire(long[] oldIds, Span entries, boolean splices) {
+    boolean revises =
+        splices && !entries.isEmpty() && oldIds.length > 0 && oldIds[0] + RunNode.REVISION > 0;
     for (int i = revises ? 1 : 0; i < oldIds.length; i++) {
       RunNode.addKey(keys, oldIds[i]);
       values.addNull();
     }
+    return revises ? oldIds[0] + RunNode.REVISION : ++lastId;
+  }
+
+  /**
+   * Cuts entries into pages of about the same size, and adds them to the next put.
+   *
+   * @param areRows whether nothing lies below them, so that none can take a row back
+   */
+  private void addPages(
+      long firstId, Span entries, byte[] firstFence, Listing.Builder pages, boolean areRows) {
     byte[] data = bench.data;
     int pageBytes = Math.ceilDiv(entries.bytes(), shape.pagesFor(entries.bytes()));
     for (int at = entries.from(), last = -1; at < entries.to(); ) {
-      long id = last < 0 && revises ? oldIds[0] + RunNode.REVISION : ++lastId;
+      long id = last < 0 ? firstId : ++lastId;
       pages.add(last < 0 ? firstFence : Entry.separator(data, last, at), id, 0);
       RunNode.addKey(keys, id);
       int start = at;
