@@ -29,6 +29,7 @@ That is 0.76, where the prototype had 0.62 beside a window that cost less.
 ## What it leaves out, and why
 
 - **A sum below.** It can overflow, and a view that skips failed rows then loses the row. So can a formula such as `6 / (n - 2)`, even in another column. The rule does not ask whether the view skips, so that a replacement which turns that on keeps the state.
+- **Ranges of months or local days, and frames' extremes of types with several spellings.** The first rule took both in, and [gave wrong answers](runs/tested-runs.md).
 - **`AND` and `OR` as values.** They stay true, which is enough for a filter, but can turn from false to NULL.
 - **Other views.** One may be replaced by a version that keeps its state.
 - **Arithmetic and casts of a moving column.** Most are monotone, but nothing has needed them yet.

@@ -48,7 +48,7 @@ Each is one run. In the store of 24 MB the index took 140 to 190 MB on disk, whi
 A quiet index is scanned at 30 to 50 ns a row, against 30 to 130, and a busy one at about 100.
 
 So reads of a large index that is changing take three to five times as long, since they meet about ten pages and not one leaf. That is 10 µs more for each shard that a query asks.
-A single row's update writes 3 KB where it wrote 60 bytes, beside a sync that takes ten times as long. Changes that do not cancel make deltas, and so continuous backups, up to eleven times as large.
+A single row's update writes 3 KB where it wrote 60 bytes, beside a sync that takes ten times as long. Changes that do not cancel make deltas, and so continuous backups, up to eleven times as large. [Splices](splicing-pages.md) have since removed the first cost, and that of quiet merges.
 
 ## The options
 

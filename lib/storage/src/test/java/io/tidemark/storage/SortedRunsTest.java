@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.node.StoreLimits;
+import io.tidemark.storage.runs.Room;
 import io.tidemark.storage.runs.RunWriter;
 import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.runs.TestShapes;
@@ -44,6 +45,23 @@ class SortedRunsTest {
   private boolean hasRoom = true;
   private long generation = 1;
   private long[] pins = {};
+
+  private record Disk(boolean hasRoom) implements Room {
+    @Override
+    public boolean canSpare(long bytes) {
+      return hasRoom;
+    }
+
+    @Override
+    public boolean mayTidy(long bytes) {
+      return hasRoom;
+    }
+
+    @Override
+    public boolean mayFree() {
+      return true;
+    }
+  }
 
   private TestNode start(String name, long memoryBytes) {
     TestNode node = new TestNode(simulation, name, new StoreLimits(memoryBytes, 256 << 10, 0));
@@ -90,7 +108,7 @@ class SortedRunsTest {
         change(style, round);
       }
       nowMicros += random.nextInt(4) == 0 ? QUIET_MICROS : 1;
-      writer.settle(shard().writer(), INDEX, nowMicros, _ -> random.nextInt(3) == 0);
+      writer.settle(shard().writer(), INDEX, nowMicros, new Disk(random.nextInt(3) == 0));
       compare(shard().writer(), expected);
       follower.store.shard(0).apply(seal());
       Stamp head = shard().head();
@@ -188,9 +206,31 @@ class SortedRunsTest {
     hasRoom = true;
     settle();
     add(1000, i -> rows.get(100 * i + 1), -1);
-    writer.settle(shard().writer(), INDEX, nowMicros + 1_000_000, _ -> true);
+    writer.settle(shard().writer(), INDEX, nowMicros + 1_000_000, new Disk(true));
 
     assertThat(RunWriter.hasRuns(shard().writer(), INDEX)).isTrue();
+    compareAll(shard().writer());
+  }
+
+  @Test
+  void aFullDiskGetsTheRoomOfDeletedRowsBackInSmallSteps() {
+    leader = start("leader", 1 << 30);
+    fill(100_000);
+    seal();
+    long fullBytes = leader.store.usage().liveBytes();
+    hasRoom = false;
+    writer.settle(shard().writer(), INDEX, nowMicros + QUIET_MICROS, new Disk(false));
+    assertThat(seal().changes().length).isLessThan(100);
+
+    List<String> rows = new ArrayList<>(expected.keySet());
+    add(20_000, i -> rows.get(5 * i), -1);
+    seal();
+    for (int turn = 0; turn < 30; turn++) {
+      writer.settle(shard().writer(), INDEX, nowMicros, new Disk(false));
+      assertThat(seal().changes().length).isLessThan(600_000);
+    }
+
+    assertThat(leader.store.usage().liveBytes()).isLessThan(fullBytes * 85 / 100);
     compareAll(shard().writer());
   }
 
@@ -286,7 +326,7 @@ class SortedRunsTest {
     nowMicros += QUIET_MICROS;
     for (int turn = 0; RunWriter.hasRuns(shard().writer(), INDEX); turn++) {
       assertThat(turn).isLessThan(50);
-      writer.settle(shard().writer(), INDEX, nowMicros, _ -> true);
+      writer.settle(shard().writer(), INDEX, nowMicros, new Disk(true));
     }
   }
 
@@ -354,7 +394,7 @@ class SortedRunsTest {
           vectors[isLong ? 3 : 1],
           isLong ? expected.getOrDefault(change.getKey(), 0L) : change.getValue());
     }
-    writer.add(shard().writer(), INDEX, vectors[0], vectors[1], nowMicros, _ -> hasRoom);
+    writer.add(shard().writer(), INDEX, vectors[0], vectors[1], nowMicros, new Disk(hasRoom));
     shard().writer().put(INDEX.longRows(), vectors[2], vectors[3]);
   }
 

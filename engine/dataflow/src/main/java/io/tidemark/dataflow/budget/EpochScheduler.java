@@ -40,12 +40,6 @@ public final class EpochScheduler {
    */
   private static final long MAX_SLOWED_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
-  /**
-   * A disk takes the changes of three workers, for four epochs that are planned from the same free
-   * space, and once more in a checkpoint.
-   */
-  private static final int FREE_DISK_BYTES_PER_TIDYING_BYTE = 32;
-
   private static final double LEAST_SHARE = 1.0 / 16;
   private static final double GROWTH = 1.5;
 
@@ -59,7 +53,7 @@ public final class EpochScheduler {
   private Multiset<RelationId> lastLogs = HashMultiset.create();
 
   private long spentBytes;
-  private long tidyingBytes = Long.MAX_VALUE;
+  private final TidyingRoom room = new TidyingRoom(this::nanos);
   private int lanesAtWork;
   private volatile long startNanos;
   private volatile long deadlineNanos = Long.MAX_VALUE;
@@ -107,16 +101,8 @@ public final class EpochScheduler {
     }
   }
 
-  /** Takes what the fullest disk has free as an epoch begins. */
-  public synchronized void setFreeDiskBytes(long bytes) {
-    tidyingBytes = bytes / FREE_DISK_BYTES_PER_TIDYING_BYTE;
-  }
-
-  /** Returns whether the disks have room to log a deletion that could as well come later. */
-  public synchronized boolean mayTidy(long bytes) {
-    boolean fits = bytes <= tidyingBytes;
-    tidyingBytes -= fits ? bytes : 0;
-    return fits;
+  public TidyingRoom room() {
+    return room;
   }
 
   /** Returns the share of the usual bounds in bytes that fits an epoch just now. */

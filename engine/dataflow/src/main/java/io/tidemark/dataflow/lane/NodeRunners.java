@@ -110,7 +110,7 @@ record NodeRunners(
               node,
               schedule.versionsOf(task.view()),
               errors,
-              scheduler::mayTidy,
+              scheduler.room()::mayTidy,
               shardCount);
       case OperatorNode.Appending node -> new AppendingRunner(node);
       case OperatorNode.Closing node -> closing(task.view(), node);
@@ -120,7 +120,7 @@ record NodeRunners(
               node,
               task.graph().relation().addedValues(),
               SkippedRows.viewOf(task.view()).isPresent(),
-              scheduler::mayTidy);
+              scheduler.room());
       case OperatorNode.Joining node -> join(task.view(), node);
       case OperatorNode.PartialTopN node -> sifting(task, node);
       case OperatorNode.Thresholding node ->

@@ -7,10 +7,10 @@ import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Expr;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.runs.Room;
 import io.tidemark.storage.runs.RunWriter;
 import io.tidemark.storage.runs.SortedRuns;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** Updates the table of a view that is stored as counted rows. */
@@ -22,11 +22,11 @@ public final class StoringRunner implements NodeRunner {
   /** A view may take back a skipped row that only its earlier version has set aside. */
   private final boolean lenient;
 
-  private final LongPredicate mayTidy;
+  private final Room room;
 
   public StoringRunner(
-      OperatorNode.Storing node, List<Expr.Literal> added, boolean lenient, LongPredicate mayTidy) {
-    this.mayTidy = mayTidy;
+      OperatorNode.Storing node, List<Expr.Literal> added, boolean lenient, Room room) {
+    this.room = room;
     this.lenient = lenient;
     table = node.table();
     reader = new CountedReader(node.input().types(), node.input().key(), added);
@@ -38,7 +38,7 @@ public final class StoringRunner implements NodeRunner {
     Records records = inputs.getFirst();
     if (records.size() == 0) {
       if (table.inRuns()) {
-        RunWriter.USUAL.settle(turn.state(), table, turn.timeMicros(), mayTidy);
+        RunWriter.USUAL.settle(turn.state(), table, turn.timeMicros(), room);
       }
       return;
     }
@@ -70,7 +70,7 @@ public final class StoringRunner implements NodeRunner {
     }
     return changed
         + RunWriter.USUAL.add(
-            turn.state(), table, shortRows.keys, shortRows.values, turn.timeMicros(), mayTidy);
+            turn.state(), table, shortRows.keys, shortRows.values, turn.timeMicros(), room);
   }
 
   private int addOneByOne(Records records, Turn turn, TableId target) {

@@ -5,7 +5,6 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.runs.Summary.Debt;
 import io.tidemark.types.BytesVector;
-import java.util.function.LongPredicate;
 
 /** Changes the short rows of tables {@linkplain TableId#inRuns in runs}. Safe from any thread. */
 public final class RunWriter {
@@ -40,8 +39,6 @@ public final class RunWriter {
   /**
    * Adds signed counts to rows, of which none is {@linkplain SortedRuns#isLong long}, and returns
    * how many rows change. That a row is taken back too often shows only once its changes meet.
-   *
-   * @param mayWrite says whether there is room for merges of about so many bytes
    */
   public int add(
       ShardWriter state,
@@ -49,21 +46,20 @@ public final class RunWriter {
       BytesVector rows,
       BytesVector counts,
       long nowMicros,
-      LongPredicate mayWrite) {
+      Room room) {
     Tools tools = TOOLS.get();
     int changed = 0;
     try {
       Workbench.Span changes = tools.bench.addSorted(rows, counts);
       if (!changes.isEmpty()) {
         changed =
-            new TreeUpdate(shape, state, table, tools.bench, tools.values)
-                .add(changes, nowMicros, mayWrite);
+            new TreeUpdate(shape, state, table, tools.bench, tools.values, room).add(changes, nowMicros);
       }
     } finally {
       tools.clear();
     }
     if (changed <= TreeUpdate.FEW_CHANGES) {
-      settle(state, table, nowMicros, mayWrite);
+      settle(state, table, nowMicros, room);
     }
     return changed;
   }
@@ -73,22 +69,23 @@ public final class RunWriter {
     return Summary.read(state, table).debt() != Debt.NONE;
   }
 
-  /**
-   * Merges some runs, in a turn with hardly any changes.
-   *
-   * @param mayWrite says whether there is room for about so many bytes
-   */
-  public void settle(ShardWriter state, TableId table, long nowMicros, LongPredicate mayWrite) {
+  /** Merges some runs, in a turn with hardly any changes. */
+  public void settle(ShardWriter state, TableId table, long nowMicros, Room room) {
     Summary summary = Summary.read(state, table);
     long patienceMicros =
         QUIET_MICROS + QUIET_MICROS_PER_ROW * Math.min(summary.rows(), Integer.MAX_VALUE);
-    Debt paid =
-        Math.abs(nowMicros - summary.changedMicros()) < patienceMicros ? Debt.DUE : Debt.RUNS;
+    boolean isQuiet = Math.abs(nowMicros - summary.changedMicros()) >= patienceMicros;
+    Debt paid = isQuiet || summary.hasShrunk() ? Debt.RUNS : Debt.DUE;
+    if (summary.debt().compareTo(paid) < 0) {
+      return;
+    }
     long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
-    if (summary.debt().compareTo(paid) >= 0 && mayWrite.test(bytes)) {
+    boolean fits = room.mayTidy(bytes);
+    if (fits || (summary.hasShrunk() && room.mayFree())) {
       Tools tools = TOOLS.get();
       try {
-        new TreeUpdate(shape, state, table, tools.bench, tools.values).settle(paid, bytes);
+        new TreeUpdate(shape, state, table, tools.bench, tools.values, room)
+            .settle(paid, fits ? bytes : shape.pageBytes());
       } finally {
         tools.clear();
       }

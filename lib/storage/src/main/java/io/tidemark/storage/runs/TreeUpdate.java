@@ -11,7 +11,6 @@ import io.tidemark.types.InvariantViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -34,6 +33,14 @@ final class TreeUpdate {
   private final BytesVector keys;
   private final BytesVector values;
   private final Summary before;
+  private final Room room;
+
+  /**
+   * The store takes the log's size for that of its next checkpoint, and splices make it far too
+   * small. So the disks must have room for all of the table.
+   */
+  private final boolean splices;
+
   private long lastId;
   private long budgetBytes;
   private boolean isFew;
@@ -42,7 +49,8 @@ final class TreeUpdate {
   private Debt paid = Debt.DUE;
 
   TreeUpdate(
-      TreeShape shape, ShardWriter state, TableId table, Workbench bench, BytesVector values) {
+      TreeShape shape, ShardWriter state, TableId table, Workbench bench, BytesVector values, Room room) {
+    this.room = room;
     this.shape = shape;
     this.state = state;
     this.table = table.pages();
@@ -51,10 +59,11 @@ final class TreeUpdate {
     keys = new BytesVector();
     before = Summary.read(state, table);
     lastId = before.lastId();
+    splices = room.canSpare(Math.min(before.rows(), Integer.MAX_VALUE) * Entry.MAX_ROW_BYTES);
   }
 
   /** Adds changes, and returns how many they were. */
-  int add(Span changes, long nowMicros, LongPredicate mayWrite) {
+  int add(Span changes, long nowMicros) {
     long rows = before.rows();
     int count = 0;
     for (int at = changes.from(); at < changes.to(); at += Entry.size(bench.data, at), count++) {
@@ -64,7 +73,10 @@ final class TreeUpdate {
     isFew = count <= FEW_CHANGES;
     // Each level writes an entry about twice, and the pages at the bottom take it twice more.
     budgetBytes = shape.pageBytes() + (2L + 3L * root.height()) * changes.bytes();
-    budgetBytes = mayWrite.test(budgetBytes) ? budgetBytes : 0;
+    // With no merges at all, many nodes would become overdue together, and flood a short disk.
+    while (budgetBytes > 0 && !room.mayTidy(budgetBytes)) {
+      budgetBytes = budgetBytes > (long) shape.pages() * shape.pageBytes() ? budgetBytes / 2 : 0;
+    }
     finish(update(root, changes), rows, isFew ? before.changedMicros() : nowMicros);
     return count;
   }
@@ -90,7 +102,9 @@ final class TreeUpdate {
     }
     put(RunNode.ROOT_ID, root);
     begin(Summary.ID);
-    values.add(new Summary(lastId, rows, changedMicros, debtOf(root)).encode());
+    Debt debt = debtOf(root);
+    long mostRows = debt == Debt.NONE ? rows : Math.max(rows, before.mostRows());
+    values.add(new Summary(lastId, rows, mostRows, changedMicros, debt).encode());
     state.put(table, keys, values);
   }
 
@@ -270,27 +284,27 @@ final class TreeUpdate {
   }
 
   /** Stores a run, which may be empty, in place of some pages. */
-  private Listing replacePages(long[] oldIds, Span run, boolean splices) {
+  private Listing replacePages(long[] oldIds, Span run, boolean mayRevise) {
     keys.clear();
     values.clear();
     Listing.Builder pages = new Listing.Builder(false);
-    addPages(retire(oldIds, run, splices), run, Listing.NO_FENCE, pages, false);
+    addPages(retire(oldIds, run, mayRevise), run, Listing.NO_FENCE, pages, false);
     state.putSpliced(table, keys, values);
     return pages.build();
   }
 
   /** Finding the splices of many changes saves a third of the bytes for a third more time. */
   private boolean isWorthSplicing(Span changes) {
-    return paid == Debt.RUNS || changes.bytes() <= shape.pageBytes() / 4;
+    return splices && (paid == Debt.RUNS || changes.bytes() <= shape.pageBytes() / 4);
   }
 
   /**
    * Returns the id for the first page of the entries that replace some pages. It may be a revision
    * of the first old one. The others' deletion is added to the next put.
    */
-  private long retire(long[] oldIds, Span entries, boolean splices) {
+  private long retire(long[] oldIds, Span entries, boolean mayRevise) {
     boolean revises =
-        splices && !entries.isEmpty() && oldIds.length > 0 && oldIds[0] + RunNode.REVISION > 0;
+        mayRevise && !entries.isEmpty() && oldIds.length > 0 && oldIds[0] + RunNode.REVISION > 0;
     for (int i = revises ? 1 : 0; i < oldIds.length; i++) {
       RunNode.addKey(keys, oldIds[i]);
       values.addNull();
@@ -362,7 +376,11 @@ final class TreeUpdate {
     } else {
       values.add(node.encode());
     }
-    state.putSpliced(table, keys, values);
+    if (splices) {
+      state.putSpliced(table, keys, values);
+    } else {
+      state.put(table, keys, values);
+    }
   }
 
   private void begin(long id) {
