@@ -323,7 +323,14 @@ public final class EpochPipeline {
     epoch.stopwatch.began(epoch.stage);
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
-      epoch.program.plan().scheduler().room().beginEpoch(epoch.plan.freeDiskBytes(), epoch.plan.isReserveLow() || context.store().isReserveLow());
+      epoch
+          .program
+          .plan()
+          .scheduler()
+          .room()
+          .beginEpoch(
+              epoch.plan.freeDiskBytes(),
+              epoch.plan.isReserveLow() || context.store().isReserveLow());
     }
 
     List<Map<Integer, List<byte[]>>> parcels =

@@ -53,7 +53,8 @@ public final class RunWriter {
       Workbench.Span changes = tools.bench.addSorted(rows, counts);
       if (!changes.isEmpty()) {
         changed =
-            new TreeUpdate(shape, state, table, tools.bench, tools.values, room).add(changes, nowMicros);
+            new TreeUpdate(shape, state, table, tools.bench, tools.values, room)
+                .add(changes, nowMicros);
       }
     } finally {
       tools.clear();

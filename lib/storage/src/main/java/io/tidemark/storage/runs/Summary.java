@@ -52,7 +52,9 @@ record Summary(long lastId, long rows, long mostRows, long changedMicros, Debt d
     return new Summary(in.getLong(), in.getLong(), in.getLong(), in.getLong(), Debt.of(in.get()));
   }
 
-  /** Returns whether merges would free much, since a deleted row takes twice its room until then. */
+  /**
+   * Returns whether merges would free much, since a deleted row takes twice its room until then.
+   */
   boolean hasShrunk() {
     return mostRows - rows > mostRows / ROWS_PER_ROW_WORTH_FREEING;
   }

@@ -231,7 +231,8 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     }
   }
 
-  private void putRun(Table table, Probes probes, BytesVector keys, BytesVector values, boolean splices) {
+  private void putRun(
+      Table table, Probes probes, BytesVector keys, BytesVector values, boolean splices) {
     DeltaRun run = DeltaRun.begin();
     tables.change(
         table.rows,
@@ -250,7 +251,8 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     run.drainTo(delta, table.id);
   }
 
-  private void put(Table table, Probes probes, int index, BytesVector values, boolean splices, DeltaRun run) {
+  private void put(
+      Table table, Probes probes, int index, BytesVector values, boolean splices, DeltaRun run) {
     long old = probes.find(index);
     int oldLength = valueLength(old);
     int length = values.isNull(index) ? Row.DELETED : values.lengths[index];
