@@ -78,9 +78,9 @@ final class TreeUpdate {
     isFew = count <= FEW_CHANGES;
     // Each level writes an entry about twice, and the pages at the bottom take it twice more.
     budgetBytes = shape.pageBytes() + (2L + 3L * root.height()) * changes.bytes();
-    // New rows that put their merges off would make many nodes overdue at once, on a fuller disk.
-    if (!room.mayTidy(budgetBytes)) {
-      budgetBytes = rows > before.rows() && room.canSpare(changes.bytes() / 4) ? budgetBytes : 0;
+    // With no merges at all, many nodes would become overdue together, and flood a short disk.
+    while (budgetBytes > 0 && !room.mayTidy(budgetBytes)) {
+      budgetBytes = budgetBytes > (long) shape.pages() * shape.pageBytes() ? budgetBytes / 2 : 0;
     }
     finish(update(root, changes), rows, isFew ? before.changedMicros() : nowMicros);
     return count;
