@@ -4,6 +4,7 @@
 readonly MIB=$((1024 * 1024))
 readonly SMALL_WORKER_MIB=512
 readonly ZGC_MIB=4096
+readonly LEAST_ZGC_HEAP_MIB=512
 # A JVM rejects a class cache that was made with other values of these. Profiles of types do not pay.
 readonly CACHED_OPTIONS=(-XX:+UseCompactObjectHeaders -XX:TypeProfileLevel=0)
 
@@ -44,12 +45,8 @@ add_node_options() {
   else
     add_full_options "$memory" "${heap:-}"
   fi
-  # A spike would take the rest of a gateway's heap at once, and wait seconds for its page faults.
-  # So would the first load of a node that has had the time to warm up.
-  if [[ -n $memory && (" $* " == *\ --roles[=\ ]gateway\ * || " $* " == *\ --roles[=\ ]serving\ * ||
-    " $* " == *\ --warm-up\ *) ]] &&
-    ((memory >= ZGC_MIB)); then
-    options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
+  if [[ -n $memory ]] && ((memory >= ZGC_MIB)); then
+    add_initial_heap "$heap" "$@"
   fi
   if grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled; then
     options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off)
@@ -63,6 +60,18 @@ add_node_options() {
   options+=(-Dio.netty.leakDetection.level=disabled)
   read -ra extra <<<"${TIDEMARK_JAVA_OPTS:-}"
   options+=(${extra[@]+"${extra[@]}"})
+}
+
+# The node keeps ZGC's heap at this size until its load needs more.
+add_initial_heap() {
+  local heap=$1 initial=$(($1 / 8 < LEAST_ZGC_HEAP_MIB ? LEAST_ZGC_HEAP_MIB : $1 / 8))
+  if [[ " $* " == *\ --roles[=\ ]gateway\ * || " $* " == *\ --roles[=\ ]serving\ * ]]; then
+    # A spike's waiting queries would take the rest at once, and wait seconds for its page faults.
+    options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
+  else
+    options+=("-Xms${initial}m")
+    [[ " $* " != *\ --warm-up\ * ]] || options+=(-XX:+AlwaysPreTouch)
+  fi
 }
 
 # One of many on a machine: few threads, and memory only as it is needed.
@@ -93,7 +102,7 @@ add_full_options() {
   options+=(-XX:TrimNativeHeapInterval=5000)
   # G1 would stop queries for 5 to 50 ms about once a second. ZGC needs room to keep ahead.
   if [[ -z $memory ]] || ((memory >= ZGC_MIB)); then
-    options+=(-XX:+UseZGC -XX:-ZUncommit)
+    options+=(-XX:+UseZGC -XX:-ZUncommit -Dtidemark.heapLimit=true)
   else
     options+=("-Xms${heap}m" -XX:+UseG1GC -XX:MaxGCPauseMillis=10)
     # Each thread that uses the network would take its buffers from a chunk of 4 MiB, not 1.

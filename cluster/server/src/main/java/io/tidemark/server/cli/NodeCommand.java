@@ -4,6 +4,7 @@ import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Linux;
+import io.tidemark.runtime.system.HeapLimit;
 import io.tidemark.runtime.system.HugeHeap;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.CommandFailure;
@@ -267,11 +268,16 @@ final class NodeCommand implements Callable<Integer> {
     if (Boolean.getBoolean("tidemark.hugeHeap")) {
       HugeHeap.start();
     }
+    HeapLimit heapLimit = Boolean.getBoolean("tidemark.heapLimit") ? HeapLimit.impose() : null;
     if (standby != null) {
       Standby.parse(standby).awaitTurn(() -> warmUpIfWanted(config, false));
     }
     // A standby still has to run the cluster's own pipelines before it leads a shard.
     boolean warmedUp = standby == null && warmUpIfWanted(config, createCluster && isNew);
+    // The heap never shrinks, so it must not grow for the warm-up's load.
+    if (heapLimit != null) {
+      heapLimit.followLoad();
+    }
     if (createCluster && config.roles().contains(Role.COORDINATOR)) {
       Node.formatIfNew(config);
     }

@@ -1,0 +1,63 @@
+package io.tidemark.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.runtime.system.HeapLimit.Sample;
+import org.junit.jupiter.api.Test;
+
+class HeapLimitTest {
+  private static final long MIB = 1 << 20;
+
+  private Sample last = new Sample(0, 0, 512 * MIB, 0);
+  private HeapLimit limit = new HeapLimit(512 * MIB, 4096 * MIB, last);
+
+  @Test
+  void aLightLoadStaysInTheInitialHeap() {
+    assertThat(collectAfter(10_000, 30, 200, 512)).isEqualTo(512);
+  }
+
+  @Test
+  void aLastingLoadGetsRoomForEightSecondsOfGarbage() {
+    assertThat(collectAfter(2_000, 200, 300, 512)).isEqualTo(768);
+    assertThat(collectAfter(4_000, 200, 300, 700)).isEqualTo(1280);
+    assertThat(collectAfter(6_000, 200, 300, 1200)).isEqualTo(1900);
+    assertThat(collectAfter(8_000, 200, 300, 1800)).isEqualTo(1900);
+  }
+
+  @Test
+  void aSpikeGetsFewNewPages() {
+    assertThat(collectAfter(250, 2000, 200, 512)).isEqualTo(544);
+  }
+
+  @Test
+  void aSpikeGetsThePagesOfAnEarlierOneAtOnce() {
+    assertThat(collectAfter(10_000, 30, 200, 3000)).isEqualTo(512);
+    assertThat(collectAfter(250, 2000, 200, 3000)).isEqualTo(3032);
+  }
+
+  @Test
+  void whatStaysInUseGetsRoomAtOnceUpToTheWholeHeap() {
+    assertThat(collectAfter(100, 1, 1000, 1000)).isEqualTo(1500);
+    assertThat(collectAfter(100, 1, 3500, 3500)).isEqualTo(4096);
+  }
+
+  @Test
+  void theInitialSizeIsTheLeastAndASmallHeapIsUsedWhole() {
+    limit = new HeapLimit(2048 * MIB, 4096 * MIB, last);
+    assertThat(collectAfter(10_000, 30, 200, 2048)).isEqualTo(2048);
+
+    limit = new HeapLimit(32 * MIB, 256 * MIB, last);
+    assertThat(collectAfter(10_000, 1, 20, 32)).isEqualTo(256);
+  }
+
+  /** Returns the limit. All sizes are in MiB. */
+  private long collectAfter(long millis, long allocatedPerSecond, long used, long touched) {
+    last =
+        new Sample(
+            last.nanos() + millis * 1_000_000,
+            used * MIB,
+            touched * MIB,
+            last.allocatedBytes() + allocatedPerSecond * MIB * millis / 1000);
+    return limit.after(last) / MIB;
+  }
+}
