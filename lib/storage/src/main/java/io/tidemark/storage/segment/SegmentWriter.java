@@ -6,6 +6,7 @@ import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Output;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Writes a segment, table by table. A block starts with its own position in its file. */
@@ -24,9 +25,12 @@ public final class SegmentWriter {
 
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** A new buffer for each checkpoint would be a seventh of a lightly loaded node's garbage. */
+  private static final ThreadLocal<Output> BUFFER_OF_THREAD = ThreadLocal.withInitial(Output::new);
+
   private final Target target;
   private final List<Stamp> served;
-  private final Output out = new Output();
+  private final Output out;
   private Disk.File file;
   private Directory directory;
   private long written;
@@ -41,10 +45,29 @@ public final class SegmentWriter {
 
   /** Writes the versions that some epochs see, which need not be those of the directory. */
   SegmentWriter(Target target, Directory directory, List<Stamp> served) {
+    this(target, directory, served, new Output());
+  }
+
+  private SegmentWriter(Target target, Directory directory, List<Stamp> served, Output out) {
+    this.out = out;
     this.target = target;
     this.served = served;
     this.directory = directory;
     file = target.nextFile();
+  }
+
+  /** Writes a whole segment in one call, during which this thread writes no other in this way. */
+  public static void writeWhole(
+      Target target, int shard, long after, List<Stamp> stamps, Consumer<SegmentWriter> tables) {
+    Output out = BUFFER_OF_THREAD.get();
+    try {
+      SegmentWriter writer =
+          new SegmentWriter(target, Directory.empty(shard, after, stamps, false), stamps, out);
+      tables.accept(writer);
+      writer.finish();
+    } finally {
+      out.clear();
+    }
   }
 
   /**

@@ -123,7 +123,10 @@ public final class Checkpoint implements AutoCloseable {
         isWhole()
             ? Directory.NOTHING_OLDER
             : stack.segments().get(mergedCount).directory.horizon().epoch();
-    SegmentWriter writer = new SegmentWriter(target, tables.shard, after, versions.stamps);
+    SegmentWriter.writeWhole(target, tables.shard, after, versions.stamps, this::writeTables);
+  }
+
+  private void writeTables(SegmentWriter writer) {
     liveBytes.forEach((table, bytes) -> {
       if (isFromMemoryAlone || mergedCount == 0) {
         writer.write(table.id, bytes, versions.pagesOf(table));
@@ -131,7 +134,6 @@ public final class Checkpoint implements AutoCloseable {
         writer.write(table.id, bytes, merge(table)::writePage);
       }
     });
-    writer.finish();
   }
 
   /** Tells whether the segment itself is an archive too. */
@@ -147,10 +149,13 @@ public final class Checkpoint implements AutoCloseable {
   /** As {@link #writeTo}, for the archive. */
   public void writeArchiveTo(SegmentWriter.Target target) {
     VersionWriter pinned = new VersionWriter(tables, archived, 0);
-    SegmentWriter writer =
-        new SegmentWriter(target, tables.shard, Directory.NOTHING_OLDER, pinned.stamps);
-    liveBytes.keySet().forEach(table -> writer.write(table.id, 0, pinned.pagesOf(table)));
-    writer.finish();
+    SegmentWriter.writeWhole(
+        target,
+        tables.shard,
+        Directory.NOTHING_OLDER,
+        pinned.stamps,
+        writer ->
+            liveBytes.keySet().forEach(table -> writer.write(table.id, 0, pinned.pagesOf(table))));
   }
 
   @Override
