@@ -265,7 +265,8 @@ final class NodeCommand implements Callable<Integer> {
     if (Boolean.getBoolean("tidemark.smallWorker")) {
       Linux.batchAllThreads();
     }
-    if (Boolean.getBoolean("tidemark.hugeHeap")) {
+    boolean hugeHeap = Boolean.getBoolean("tidemark.hugeHeap");
+    if (hugeHeap) {
       HugeHeap.start();
     }
     HeapLimit heapLimit = Boolean.getBoolean("tidemark.heapLimit") ? HeapLimit.impose() : null;
@@ -276,7 +277,7 @@ final class NodeCommand implements Callable<Integer> {
     boolean warmedUp = standby == null && warmUpIfWanted(config, createCluster && isNew);
     // The heap never shrinks, so it must not grow for the warm-up's load.
     if (heapLimit != null) {
-      heapLimit.followLoad();
+      heapLimit.followLoad(hugeHeap);
     }
     if (createCluster && config.roles().contains(Role.COORDINATOR)) {
       Node.formatIfNew(config);

@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.OptionalInt;
 import javax.management.NotificationEmitter;
 
 /**
@@ -17,12 +18,13 @@ public final class HeapLimit {
   /** A collection costs about a tenth of a CPU second, however little garbage it finds. */
   private static final int SECONDS_OF_GARBAGE = 8;
 
-  /** New pages fault at their first use, so a spike reuses old ones and is collected more often. */
+  /** New pages cost CPU time and stay for good, so a short spike is collected more often instead. */
   private static final int SECONDS_TO_GROW_BY_LEAST = 4;
 
   private final long leastBytes;
   private final long mostBytes;
   private long bytes;
+  private long filledBytes;
   private Sample last;
 
   /**
@@ -58,15 +60,29 @@ public final class HeapLimit {
     return limit;
   }
 
-  /** From now on sets the limit anew after each collection. */
-  public synchronized void followLoad() {
+  /**
+   * From now on sets the limit anew after each collection.
+   *
+   * @param hugePages whether to fill new room with huge pages before the heap uses it
+   */
+  public synchronized void followLoad(boolean hugePages) {
     last = Sample.now();
+    OptionalInt file = hugePages ? HeapFile.descriptor() : OptionalInt.empty();
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector.getName().endsWith("Cycles")) {
-        ((NotificationEmitter) collector)
-            .addNotificationListener((_, _) -> set(after(Sample.now())), null, null);
+        ((NotificationEmitter) collector).addNotificationListener((_, _) -> follow(file), null, null);
       }
     }
+  }
+
+  private synchronized void follow(OptionalInt file) {
+    Sample now = Sample.now();
+    long limit = after(now);
+    set(limit);
+    // The collection has just freed old pages, and the heap uses those meanwhile.
+    long from = Math.max(filledBytes, now.touchedBytes);
+    file.ifPresent(descriptor -> HeapFile.fill(descriptor, from, limit));
+    filledBytes = Math.max(from, limit);
   }
 
   /** Returns the limit until the next collection. */

@@ -1,12 +1,8 @@
 package io.tidemark.runtime.system;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static io.tidemark.runtime.system.HeapFile.PAGE_BYTES;
 
-import io.tidemark.runtime.Linux;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,13 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class HugeHeap {
   private static final Logger LOG = LoggerFactory.getLogger(HugeHeap.class);
 
-  /** ZGC maps its heap in pieces of this size too. */
-  static final long PAGE_BYTES = 2 << 20;
-
   private static final Duration PAUSE = Duration.ofSeconds(20);
-  private static final int MADV_COLLAPSE = 25;
-  private static final @Nullable MethodHandle MADVISE =
-      Linux.find("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private final LongConsumer request;
   private Set<Long> requested = Set.of();
@@ -47,7 +36,7 @@ public final class HugeHeap {
    * Starts a thread that follows the heap as it grows. A kernel that declines is not asked twice.
    */
   public static void start() {
-    Thread.ofPlatform().name("huge-heap").daemon().start(new HugeHeap(HugeHeap::collapse)::run);
+    Thread.ofPlatform().name("huge-heap").daemon().start(new HugeHeap(HeapFile::collapse)::run);
   }
 
   private void run() {
@@ -63,7 +52,7 @@ public final class HugeHeap {
 
   /** Requests each page of the heap that the last list of the process's mappings did not have. */
   void follow(List<String> lines) {
-    List<String> heap = lines.stream().filter(line -> line.contains("/memfd:java_heap")).toList();
+    List<String> heap = lines.stream().filter(line -> line.contains(HeapFile.NAME)).toList();
     if (heap.equals(mappings)) {
       return;
     }
@@ -81,16 +70,5 @@ public final class HugeHeap {
     }
     requested = pages;
     mappings = heap;
-  }
-
-  /** Changes no byte, so it does no harm where the heap has meanwhile gone. */
-  private static void collapse(long page) {
-    try {
-      if (MADVISE != null) {
-        int _ = (int) MADVISE.invokeExact(page, PAGE_BYTES, MADV_COLLAPSE);
-      }
-    } catch (Throwable e) {
-      throw new IllegalStateException("a system call failed", e);
-    }
   }
 }

@@ -2,8 +2,14 @@ package io.tidemark.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.tidemark.runtime.system.HeapLimit.Sample;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class HeapLimitTest {
   private static final long MIB = 1 << 20;
@@ -48,6 +54,54 @@ class HeapLimitTest {
 
     limit = new HeapLimit(32 * MIB, 256 * MIB, last);
     assertThat(collectAfter(10_000, 1, 20, 32)).isEqualTo(256);
+  }
+
+  @Test
+  @Timeout(120)
+  void aRealHeapFollowsItsDataAndKeepsItsBytes() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseZGC",
+                "-Xms32m",
+                "-Xmx1g",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Growing.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(process.inputReader().readAllAsString()).isEqualTo("512, then more; same bytes");
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  static final class Growing {
+    private Growing() {}
+
+    public static void main(String[] args) throws InterruptedException {
+      HeapLimit.impose().followLoad(true);
+      System.out.print(softLimit() / MIB);
+      byte[] data = new byte[(int) (360 * MIB)];
+      Arrays.fill(data, (byte) 7);
+      System.gc();
+      for (int tries = 0; softLimit() < 540 * MIB && tries < 6000; tries++) {
+        Thread.sleep(10);
+      }
+      System.out.print(softLimit() < 540 * MIB ? ", and no more" : ", then more");
+      HeapFile.descriptor().ifPresent(file -> HeapFile.fill(file, 0, 64 * MIB));
+      boolean isSame = IntStream.range(0, data.length / 1024).allMatch(i -> data[i * 1024] == 7);
+      System.out.print(isSame ? "; same bytes" : "; other bytes");
+    }
+
+    private static long softLimit() {
+      return Long.parseLong(
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+              .getVMOption("SoftMaxHeapSize")
+              .getValue());
+    }
   }
 
   /** Returns the limit. All sizes are in MiB. */
