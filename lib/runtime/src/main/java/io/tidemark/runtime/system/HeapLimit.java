@@ -18,7 +18,9 @@ public final class HeapLimit {
   /** A collection costs about a tenth of a CPU second, however little garbage it finds. */
   private static final int SECONDS_OF_GARBAGE = 8;
 
-  /** New pages cost CPU time and stay for good, so a short spike is collected more often instead. */
+  /**
+   * New pages cost CPU time and stay for good, so a short spike is collected more often instead.
+   */
   private static final int SECONDS_TO_GROW_BY_LEAST = 4;
 
   private final long leastBytes;
@@ -70,7 +72,8 @@ public final class HeapLimit {
     OptionalInt file = hugePages ? HeapFile.descriptor() : OptionalInt.empty();
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector.getName().endsWith("Cycles")) {
-        ((NotificationEmitter) collector).addNotificationListener((_, _) -> follow(file), null, null);
+        ((NotificationEmitter) collector)
+            .addNotificationListener((_, _) -> follow(file), null, null);
       }
     }
   }
