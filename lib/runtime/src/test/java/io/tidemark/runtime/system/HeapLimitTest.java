@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.tidemark.runtime.system.HeapLimit.Sample;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.management.NotificationEmitter;
+import javax.management.NotificationListener;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -84,13 +89,20 @@ class HeapLimitTest {
     public static void main(String[] args) throws InterruptedException {
       HeapLimit.impose().followLoad(true);
       System.out.print(softLimit() / MIB);
+      CountDownLatch risen = new CountDownLatch(1);
+      NotificationListener afterTheLimit =
+          (_, _) -> {
+            if (softLimit() >= 540 * MIB) {
+              risen.countDown();
+            }
+          };
+      for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+        ((NotificationEmitter) collector).addNotificationListener(afterTheLimit, null, null);
+      }
       byte[] data = new byte[(int) (360 * MIB)];
       Arrays.fill(data, (byte) 7);
       System.gc();
-      for (int tries = 0; softLimit() < 540 * MIB && tries < 6000; tries++) {
-        Thread.sleep(10);
-      }
-      System.out.print(softLimit() < 540 * MIB ? ", and no more" : ", then more");
+      System.out.print(risen.await(1, TimeUnit.MINUTES) ? ", then more" : ", and no more");
       HeapFile.descriptor().ifPresent(file -> HeapFile.fill(file, 0, 64 * MIB));
       boolean isSame = IntStream.range(0, data.length / 1024).allMatch(i -> data[i * 1024] == 7);
       System.out.print(isSame ? "; same bytes" : "; other bytes");
