@@ -29,6 +29,8 @@ Before this change, three nodes ran a table of 2 million rows with an index, thr
 
 No client waits longer, so bytes were the cost to remove. The merge of 170 ms did not show there: the slowest write after the load took 39 ms, against 38. That store fitted its memory, and the cause is still not known.
 
+With splices, one node had 200,000 such rows and a continuous backup. That grew by 330 bytes for each single `UPDATE`, against 246 under 0.5.0, and by 91 bytes a row for updates of 100 rows, against 41. Each is one run.
+
 ## Options
 
 | Option | Outcome |

@@ -12,7 +12,7 @@ A model that had not written them read these parts for counter-examples, and the
 | Deleting half of an indexed table on a full disk of 60 MiB made room for 20,000 rows, and under 0.5.0 for 232,000. Deletions only added runs, and merges waited for room. | A full disk stays full | An index that has lost a sixteenth of its rows merges one node at a time, in the reserve. On 200 MiB, live rows then fell from 159 to 142 MB within 40 s. `SortedRunsTest` |
 | On 60 MiB, with a reserve of 4, the log can outgrow the room for its checkpoint, and `DELETE` is then refused for good. It happened in most runs, while filling or while deleting. | Stall | **Open, as B60.** |
 
-B60 has two causes, of which neither is proven. Nodes that were refused their merges become overdue together. And a write's admission counts neither merges nor the lasting room of deletions. Letting new rows merge in step, while eight times their size was free, only moved the failure from one index to two. That was committed and taken out again.
+0.5.0 passes B60's script, and dropping an index ends the stall. It has three likely causes, of which none is proven. The new merges in the reserve may take its last room. Nodes that were refused their merges become overdue together. And a write's admission counts neither merges nor the lasting room of deletions. Letting new rows merge in step, while eight times their size was free, only moved the failure from one index to two. That was committed and taken out again.
 
 ## What held
 
