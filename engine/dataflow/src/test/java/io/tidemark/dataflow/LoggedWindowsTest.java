@@ -274,7 +274,7 @@ class LoggedWindowsTest {
     int movingEpochs = 0;
     int now = 0;
     for (; now == 0 || logged.indexBytes() > 0 || logged.isBehind; now++) {
-      while (now == 100 && others.roomBytes() > others.limitBytes() / 16) {
+      while (now == 100 && others.roomBytes() > 0) {
         others.allocate(64 << 10);
       }
       List<Event> a = events(movingEpochs == 0 ? 60 : 10, now, 4);

@@ -33,6 +33,14 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
     return index;
   }
 
+  /**
+   * Returns whether an index must go at once. There is some slack beyond the limit, since the hash
+   * tables of all shards double together, and a move to the trees takes a while.
+   */
+  static boolean isExhausted(LeaderMemory memory) {
+    return memory.roomBytes() < -memory.limitBytes() / 4;
+  }
+
   private boolean catchUp(WindowIndex index) {
     if (index.token == log.token) {
       return index.isComplete() || index.origin.equals(WindowIndex.Origin.of(log));
@@ -53,7 +61,7 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
     Chunks.Page page = new Chunks.Page();
     for (budget.beginTurn(); !index.isComplete() && budget.isLeft(); ) {
       page.clear();
-      if (memory.roomBytes() < 0 || !readSome(index, page)) {
+      if (isExhausted(memory) || !readSome(index, page)) {
         return false;
       }
       budget.pay((long) Long.BYTES * page.strings.size);

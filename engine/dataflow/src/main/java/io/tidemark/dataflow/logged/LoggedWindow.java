@@ -156,7 +156,7 @@ public final class LoggedWindow {
     index.isChanging = true;
     index.enter(turn.epoch);
     index.watermark = Math.max(index.watermark, turn.watermark);
-    if (!keeper.build(index, memory, building) || (input.size() > 0 && memory.roomBytes() < 0)) {
+    if (!keeper.build(index, memory, building) || (input.size() > 0 && IndexKeeper.isExhausted(memory))) {
       giveUp(index, turn);
     }
     if (index.isGivenUp || !index.isComplete()) {
@@ -208,7 +208,7 @@ public final class LoggedWindow {
       next = chooseStep(input, from, STEP_ROWS / wariness);
       boolean suits =
           next > from
-              && memory.roomBytes() >= 0
+              && !IndexKeeper.isExhausted(memory)
               && arrivals.read(step.keys)
               && arrivals.measure(index.scales);
       if (!suits) {

@@ -47,10 +47,10 @@ record Moves(
 
   /**
    * Leaves while the index can still serve the input, so that no read is refused. Memory is freed
-   * only afterwards, so each shard has its own mark in the last eighth, or all would leave.
+   * only afterwards, so each shard has its own mark around the limit, or all would leave.
    */
   void leaveIfCrowded(LoggedWindow.Turn turn, LeaderMemory memory) {
-    double mark = (turn.shard() + 1) * GOLDEN_SECTION % 1;
+    double mark = 2 * ((turn.shard() + 1) * GOLDEN_SECTION % 1) - 1;
     if (memory.roomBytes() < mark * memory.limitBytes() / 8) {
       leaveLog(turn);
     }
