@@ -156,7 +156,8 @@ public final class LoggedWindow {
     index.isChanging = true;
     index.enter(turn.epoch);
     index.watermark = Math.max(index.watermark, turn.watermark);
-    if (!keeper.build(index, memory, building) || (input.size() > 0 && IndexKeeper.isExhausted(memory))) {
+    if (!keeper.build(index, memory, building)
+        || (input.size() > 0 && IndexKeeper.isExhausted(memory))) {
       giveUp(index, turn);
     }
     if (index.isGivenUp || !index.isComplete()) {
