@@ -103,9 +103,11 @@ record Price(List<Sample> samples, Sample anchor, double fixedNanos) {
    * fixed cost, so it gives way by half whenever the last ones were all alike.
    */
   int floor(int rows) {
-    return samples.size() == EPOCHS && samples.stream().noneMatch(anchor::isUnlike)
-        ? Math.clamp((long) (anchor.rows / FIXED_REACH), rows / 4, rows)
-        : rows;
+    boolean restsOnIt =
+        samples.size() == EPOCHS
+            && samples.stream().noneMatch(anchor::isUnlike)
+            && 4 * anchor.rows > rows;
+    return restsOnIt ? (int) Math.min(rows, anchor.rows / 2) : rows;
   }
 
   private double mostRows() {

@@ -73,6 +73,14 @@ class EpochSizeTest {
   }
 
   @Test
+  void aSteadyTrickleKeepsTheWholeFloor() {
+    for (int epoch = 0; epoch < 2 * Price.EPOCHS; epoch++) {
+      seal(5, 60, 0);
+    }
+    assertThat(eventsPerLane()).isEqualTo(250);
+  }
+
+  @Test
   void oneStallIsSoonForgotten() {
     seal(20_000, 3000, 0);
     for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
