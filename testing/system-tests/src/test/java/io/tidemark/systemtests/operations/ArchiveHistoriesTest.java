@@ -31,7 +31,7 @@ class ArchiveHistoriesTest {
 
   /** Each has the ids 0 to 9 in the backup, and the archive goes on with 10 to 19. */
   private static final List<String> TOPICS =
-      List.of("shorter", "longer", "expired", "unread", "whole");
+      List.of("shorter", "longer", "expired", "unread", "anew", "whole");
 
   @TempDir Path dir;
 
@@ -55,6 +55,15 @@ class ArchiveHistoriesTest {
         readOn(rig, sql, "shorter", 105, 45 + 510);
         rig.kafka.expire("shorter", 12);
         assertFails(sql, SUM.formatted("again", "shorter"), "55000", DIFFERS);
+
+        // Nor may a new source take the files for its own.
+        String options = "format = 'json', archive = 'file://%s'".formatted(dir.resolve("anew"));
+        rig.produce("anew", 1, 100, 115);
+        run(sql, rig.source("anew", "id bigint", options).replaceFirst("anew", "successor"));
+        run(sql, SUM.formatted("successor_sum", "successor"));
+        await(sql, "TABLE successor_sum", "" + (45 + 1605));
+        rig.kafka.expire("anew", 12);
+        assertFails(sql, SUM.formatted("again", "successor"), "55000", DIFFERS);
 
         // The log begins just where the archive ends, so they have no record in common.
         readOn(rig, sql, "expired", 115, 45 + 1605);
