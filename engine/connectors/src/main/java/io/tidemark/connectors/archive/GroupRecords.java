@@ -1,8 +1,5 @@
 package io.tidemark.connectors.archive;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import io.tidemark.connectors.parquet.ColumnCursor;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,10 +18,8 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * as far as it is read, while the page is in the reader's cache.
  */
 final class GroupRecords extends InputStream {
-  /** The most that a record or a header takes besides its strings, with a margin. */
-  private static final int MOST_OTHER_BYTES = 40;
-
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  /** The most that a record or a header takes besides its strings. */
+  private static final int MOST_OTHER_BYTES = 36;
 
   private final FileSummary.Group group;
   private final ColumnCursor offsets;
@@ -171,12 +166,6 @@ final class GroupRecords extends InputStream {
   private static int put(byte[] out, int from, long number) {
     int at = from;
     long zigzag = (number << 1) ^ (number >> 63);
-    if (zigzag >>> 21 == 0) {
-      // No loop, and one store. What it spills over lies within the record's margin.
-      int count = 1 + (int) ((0x7F - zigzag) >>> 63) + (int) ((0x3FFF - zigzag) >>> 63);
-      WORDS.set(out, at, Integer.expand((int) zigzag, 0x7F7F7F) | (0x8080 >>> (8 * (3 - count))));
-      return at + count;
-    }
     for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
       out[at++] = (byte) (zigzag | 0x80);
     }

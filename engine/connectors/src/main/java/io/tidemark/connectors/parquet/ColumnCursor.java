@@ -1,6 +1,5 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -104,15 +103,10 @@ public final class ColumnCursor {
       throws IOException {
     byte[] levels = new byte[count];
     if (greatest > 0) {
-      ByteBufferInputStream runs = page.sliceStream(BytesUtils.readIntLittleEndian(page));
-      runs.mark(runs.available());
-      if (BytesUtils.readUnsignedVarInt(runs) == count << 1) {
-        // Most columns are one run, and the decoder would have to be asked for each entry.
-        Arrays.fill(levels, (byte) runs.read());
-        return levels;
-      }
-      runs.reset();
-      var decoder = new RunLengthBitPackingHybridDecoder(BytesUtils.getWidthFromMaxInt(greatest), runs);
+      var decoder =
+          new RunLengthBitPackingHybridDecoder(
+              BytesUtils.getWidthFromMaxInt(greatest),
+              page.sliceStream(BytesUtils.readIntLittleEndian(page)));
       for (int i = 0; i < count; i++) {
         levels[i] = (byte) decoder.readInt();
       }

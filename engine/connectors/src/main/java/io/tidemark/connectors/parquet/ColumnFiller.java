@@ -1,6 +1,5 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.stream.LongStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -148,16 +147,16 @@ public final class ColumnFiller {
         encoder = new DeltaBinaryPackingValuesWriterForLong(FIRST_CAPACITY, PAGE_BYTES, heap);
         for (int i = 0; i < values; i++) {
           encoder.writeLong(numbers[i]);
+          statistics.updateStats(numbers[i]);
         }
-        bounds().forEach(statistics::updateStats);
       }
       case INT32, BINARY -> {
         encoder = new DeltaBinaryPackingValuesWriterForInteger(FIRST_CAPACITY, PAGE_BYTES, heap);
         for (int i = 0; i < values; i++) {
           encoder.writeInteger((int) numbers[i]);
         }
-        if (!isText()) {
-          bounds().forEach(bound -> statistics.updateStats((int) bound));
+        for (int i = isText() ? values : 0; i < values; i++) {
+          statistics.updateStats((int) numbers[i]);
         }
       }
       case BOOLEAN -> {
@@ -170,17 +169,6 @@ public final class ColumnFiller {
       default -> throw new IllegalArgumentException("cannot write the column " + column);
     }
     return encoder;
-  }
-
-  /** Returns the least and the greatest value, if there is any. */
-  private LongStream bounds() {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (int i = 0; i < values; i++) {
-      least = Math.min(least, numbers[i]);
-      greatest = Math.max(greatest, numbers[i]);
-    }
-    return values == 0 ? LongStream.empty() : LongStream.of(least, greatest);
   }
 
   private BytesInput encode(byte[] levels, int greatest) throws IOException {
