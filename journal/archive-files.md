@@ -51,6 +51,22 @@ The second step's gain is within the noise of one run each. An event took 37.3 b
 
 That is about 0.72 µs an event, or 37% on top of that node, which had no replicas to feed. **So the quarter is probably missed,** though three nodes at the full load are yet to be measured. The floor is LZ4's 200 ns to unpack and pack again. The second fetch costs about 130 ns. The rest is walking the records twice, four copies of each byte, and the file system. Taking a slice's values as one run, as the JSON decoder does, is the next step.
 
+## Where the rest goes
+
+A CPU profile of `bench archive --events 40000000 --nodes 1` gave the writer's threads 490 ns an order: 44% packing with LZ4, 13% unpacking Kafka's batches, 9% the store, and no other method over 5%. The reader's own part was 99 ns: a third unpacking, which Kafka's batches need too, and a third turning columns into records. Its warm rounds took -2, 8 and 13% more CPU time than Kafka's.
+
+These were tried on one thread, with 300,000 orders in memory. Each figure is the best of 25 rounds, and the ranges are over two to five processes.
+
+| Change | Writing, ns | Reading, ns | Bytes |
+| --- | --- | --- | --- |
+| None | 297 to 318 | 78 to 82 | 40.6 |
+| Levels of one run filled at once, and a page's bounds found in one loop | 305 to 394 | 77 to 97 | 40.6 |
+| Those, and varints without a loop (the commit "Try varints without a loop") | 300 to 309 | 83 to 86 | 40.6 |
+| The second row, and pages of 60 KiB | 315 to 316 | 89 | 42.9 |
+| LZ4's acceleration 3 | 306 to 322 | 76 | 43.2 |
+
+None gains enough to keep. Both targets need a larger step: not packing again what Kafka has packed, which Parquet forbids, or decoders that take a page's values as they lie.
+
 ## Damage
 
 Parquet's own checksums cover pages, but neither their headers nor the footer, which says where the chain goes on. So the footer has a CRC-32C of each group's whole range, and a seal over itself and the indexes, which is patched in last. It also has the file's own name, so a file from another place is refused. `ArchiveFileTest` flips a bit in every byte of a file, and cuts it at every length.

@@ -21,6 +21,8 @@ A lane hashes the offset, key and value of the last four records of each slice t
 
 The print is one `long` for each partition: 32 bits of checksum, and the low 32 bits of its first offset. A first design had a map of records with a range each, which by count would have added about 7 KB to each commit of the main job's 192 partitions. This adds 1.7 KB. A distance back from the committed offset would have had to be changed whenever a transaction's marker moved that. The low bits need no upkeep.
 
+In a CPU profile of the main job, on one overloaded node at 550,000 events a second, the prints had 2 of 2,925 samples.
+
 It is evidence and not proof. A mirror whose last records are all equal to the original's, at the same offsets, passes whatever lies before them.
 
 ## Which log it is afterwards

@@ -20,7 +20,7 @@ final class PartitionSchedule {
   private static final long LINGER_NANOS = Duration.ofSeconds(2).toNanos();
 
   /**
-   * How often a source that only reads looks for new files, and any for those that have expired.
+   * How often a source that only reads looks at the files, and a writer lets some expire.
    */
   private static final long LOOK_NANOS = Duration.ofSeconds(10).toNanos();
 

@@ -151,7 +151,8 @@ final class SourceArchiver implements AutoCloseable {
     boolean writes = known.owner() > 0;
     long logStart = current.logStart(job.partition);
     if (!writes || !job.files.isSearched() || job.files.extent(known, 0).next() < logStart) {
-      job.files.look(!writes && hasUpkeep);
+      // The owner's archive_keep may be another than this source's.
+ job.files.look(!writes);
     }
     job.files.requireUpTo(current.archived()[job.partition], known);
     try {

@@ -252,6 +252,26 @@ class ArchiveTest {
   }
 
   @Test
+  void aSourceThatOnlyReadsSeesWhatTheOwnerLetsExpire() throws Exception {
+    rig.createTopic("shared", 1);
+    String source = rig.source("shared", "id bigint", archiveOf("shared"));
+    run(sql, source);
+    rig.produce("shared", 1, 0, 100);
+    awaitArchived(sql, "shared", 100);
+    run(sql, source.replaceFirst("shared", "guest"));
+    awaitArchived(sql, "guest", 100);
+    try (var producer = rig.producer(Map.of())) {
+      var _ = producer.send(new ProducerRecord<>("shared", "{\"id\": 100}".getBytes(UTF_8)));
+    }
+    awaitArchived(sql, "guest", 101);
+    rig.expire("shared", 1);
+    run(sql, "ALTER SOURCE shared SET (archive_keep = '30 days')");
+    await(sql, "SELECT first_offset FROM tidemark.archive_offsets WHERE source = 'guest'", "100");
+    run(sql, "CREATE MATERIALIZED VIEW remains WITH (history = 'available') AS SELECT sum(id) FROM guest");
+    assertThat(run(sql, "TABLE remains")).isEqualTo("100");
+  }
+
+  @Test
   void whatCompactionHasRemovedComesFromTheArchive() throws Exception {
     rig.createTopic("thinned", 1);
     run(sql, rig.source("thinned", "id bigint", archiveOf("thinned")));
