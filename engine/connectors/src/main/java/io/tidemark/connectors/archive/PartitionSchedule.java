@@ -19,9 +19,7 @@ final class PartitionSchedule {
   /** How long a first record waits for others, and a failure for the next attempt. */
   private static final long LINGER_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /**
-   * How often a source that only reads looks at the files, and a writer lets some expire.
-   */
+  /** How often a source that only reads looks at the files, and a writer lets some expire. */
   private static final long LOOK_NANOS = Duration.ofSeconds(10).toNanos();
 
   final int partition;

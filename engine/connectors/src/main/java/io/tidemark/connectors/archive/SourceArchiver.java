@@ -152,7 +152,7 @@ final class SourceArchiver implements AutoCloseable {
     long logStart = current.logStart(job.partition);
     if (!writes || !job.files.isSearched() || job.files.extent(known, 0).next() < logStart) {
       // The owner's archive_keep may be another than this source's.
- job.files.look(!writes);
+      job.files.look(!writes);
     }
     job.files.requireUpTo(current.archived()[job.partition], known);
     try {

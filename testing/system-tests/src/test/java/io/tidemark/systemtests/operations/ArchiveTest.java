@@ -267,7 +267,9 @@ class ArchiveTest {
     rig.expire("shared", 1);
     run(sql, "ALTER SOURCE shared SET (archive_keep = '30 days')");
     await(sql, "SELECT first_offset FROM tidemark.archive_offsets WHERE source = 'guest'", "100");
-    run(sql, "CREATE MATERIALIZED VIEW remains WITH (history = 'available') AS SELECT sum(id) FROM guest");
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW remains WITH (history = 'available') AS SELECT sum(id) FROM guest");
     assertThat(run(sql, "TABLE remains")).isEqualTo("100");
   }
 
