@@ -98,6 +98,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Adding to groups in place](packed-groups.md) | Busy aggregates keep bit fields that are changed where they lie. Each row tells its own form and widths. |
 | [Shorter loops](shorter-loops.md) | Records are found once, and the loops for JSON and rows keep their values in registers. Work for each shard is now the largest item. |
 | [Huge pages for the heap](huge-pages.md) | ZGC's heap gets huge pages, and scans read packed fields directly. The work for each shard has no large part, and the aims for CPU time stay missed. |
+| [A heap that follows the load](heap-limit.md) | ZGC's soft limit is what is in use and some seconds of garbage. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
 | [Headroom](headroom.md) | A file holds the room for one round of checkpoints, so that a full disk can still free space. |
@@ -122,6 +123,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Ranking in place, and panes](ranking-in-place.md) | A ranking reads groups from its aggregate, and a hopping window copies sums rather than events. |
 | [Indexes](indexes.md) | An index is a hidden view. |
 | [Indexes as sorted runs](sorted-runs.md) | An epoch's changes are sorted into pages, which merge a bounded part at a time. |
+| [Splicing an index's pages](splicing-pages.md) | Only what changes in a page is logged. |
 | [Windows whose log is their state](logged-windows.md) | Replicas store chunks of the input, and only the leader has an index. |
 | [Maxima that cannot fall](lasting-extremes.md) | The planner infers them, and they keep no set of values. |
 | [Shipping the rows of sketches](shipping-sketches.md) | A lane's partial sketch is larger than its rows. |
@@ -167,6 +169,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Large writes](staging-large-writes.md) | Rows are staged, and then applied over several epochs under a table lock. |
 | [DDL together with writes](atomic-ddl.md) | New relations stay hidden until the commit record of their transaction's writes publishes them. |
 | [Transactions without `BEGIN`](implicit-transactions.md) | A query string or a pipeline is one transaction, and commits early only if nothing but queries remains. |
+| [Cursors and `RETURNING`](cursors-and-returning.md) | How they, `CREATE TABLE AS` and comments fit sessions and epochs. |
 
 ## Input
 
@@ -250,7 +253,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 
 | Page | What was decided |
 | --- | --- |
-| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md) and [the typed catalog](runs/tested-typed-catalog.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
+| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md) and [teams](runs/tested-teams.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
 | [The strictness of changed tests](runs/strictness-of-changed-tests.md) | Which tests and sentences of the manual had become weaker, and were restored. |
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
 | [The checker of order and gray failures](runs/checker-of-order-and-gray-failures.md) | It has windows, indexes, leaderboards, archives and machines that half work. |
