@@ -13,6 +13,19 @@ The command is that of [the manual](../../docs/performance.md#the-main-job). Run
 
 The second run of 7aba83b08 ended after its load with an exception of the benchmark's own call of `taskset`, so it has no figures and no check. The likely cause is a thread that ended meanwhile. In the third, the CPUs waited 33 s for their host, against 4 s at most in the others.
 
+A second series had the testers' fixes and [the heap that follows the load](../heap-limit.md). Its host was disturbed during the first three runs.
+
+| Build, in the order of the runs | CPUs waited for the host, s | Fresh after, s | CPU s per million events | Freshness p99, ms | Queries' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 307 | Never | 2.34 | 15,495 | 65 |
+| a0c6345b5 | 183 | 49 | 2.18 | 5,039 | 44 |
+| 0.5.0 | 83 | 28 | 2.29 | 381 | 9.1 |
+| a0c6345b5 | 0.4 | 9 | 2.17 | 260 | 7.8 |
+| 0.5.0 | 0.5 | 7 | 2.17 | 323 | 6.7 |
+| a0c6345b5 | 1.2 | 10 | 2.50 | 346 | 9.2 |
+
+Neither series shows a gain. On a calm host the new builds took 2.17 to 2.50 s and 0.5.0 took 2.10 to 2.43, and their queries' p99 was 7.8 to 9.2 ms against 6.0 to 9.7. So a cost of some percent cannot be ruled out.
+
 ## The fraud rules
 
     bin/tidemark bench fraud --rate 2500000 --engine-cores 12 --connections 8000 \
