@@ -46,3 +46,7 @@ Before these redesigns, a56aeccbf ran in turn with 0.5.0:
 | 0.5.0 | 176, 40, 79 | 7.7, 1.5, 2.8 | 3.04, 2.65, 2.78 |
 
 Neither refused a query. Reads of the joined view probably wait at [the gate](../sources-meet-by-arrival.md) while a new leader takes its first cuts. That is not traced.
+
+## The fault checker on a busy machine
+
+At a load of 70 to 230, two of its runs broke the limit of 2 s of freshness, with every answer right. One of them did so again by itself, at a load of about 100, by 0.04 s. In two of these three failures a killed node had returned some seconds before, and epochs of a few hundred events took 1 to 1.6 s. In the third, even empty epochs took a second, before any fault. So cold code on starved CPUs is the likely cause, but that is not shown, and the same runs had passed on a busy machine before these redesigns. All passed on an idle machine, at a0c6345b5.
