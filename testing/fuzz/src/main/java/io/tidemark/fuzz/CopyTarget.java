@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.gateway.copy.CopiedRows;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -78,13 +79,13 @@ final class CopyTarget {
     CopyReader reader =
         new CopyReader(
             options,
-            table,
+new CopiedRows(table,
             IntStream.range(0, columns.size()).boxed().toList(),
-            Zone.UTC,
+List.of(),
             batch -> {
               rows.addAll(ValueTarget.texts(table.types(), batch));
               IntStream.range(0, batch.size()).forEach(row -> writer.writeRow(batch, row, written));
-            });
+            }), Zone.UTC);
     try {
       for (int at = 0; at < data.length; at += chunkBytes) {
         reader.read(Arrays.copyOfRange(data, at, at + chunkBytes));

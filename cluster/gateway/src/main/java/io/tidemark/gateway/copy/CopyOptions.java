@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.types.text.Zone;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.nio.charset.Charset;
@@ -12,7 +13,7 @@ import java.util.TreeSet;
 
 /** The options of one COPY, with PostgreSQL's defaults. */
 public record CopyOptions(
-    boolean csv,
+    Format format,
     Header heading,
     byte delimiter,
     byte quote,
@@ -21,6 +22,13 @@ public record CopyOptions(
     Charset encoding) {
   private static final List<String> KNOWN =
       List.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "freeze");
+
+  /** How the rows are written. */
+  public enum Format {
+    TEXT,
+    CSV,
+    BINARY
+  }
 
   /** What the HEADER option says of the first line. */
   public enum Header {
@@ -37,7 +45,15 @@ public record CopyOptions(
         throw SqlException.unsupported("the COPY option " + name);
       }
     }
-    boolean csv = isCsv(options.getOrDefault("format", "text"));
+    Format format = format(options.getOrDefault("format", "text"));
+    boolean csv = format == Format.CSV;
+    for (String name : List.of("delimiter", "null")) {
+      if (format == Format.BINARY && options.containsKey(name)) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "cannot specify %s in BINARY mode".formatted(name.toUpperCase(Locale.ROOT)));
+      }
+    }
     if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
       throw SqlException.unsupported("QUOTE or ESCAPE outside CSV mode");
     }
@@ -50,14 +66,34 @@ public record CopyOptions(
     if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r')) {
       throw invalid("COPY null representation cannot hold the delimiter or a line break");
     }
-    return new CopyOptions(
-        csv,
+    CopyOptions all = new CopyOptions(
+        format,
         options.containsKey("header") ? heading(options.get("header")) : Header.UNSTATED,
         delimiter,
         quote,
         character(options, "escape", quote),
         nullText.getBytes(StandardCharsets.UTF_8),
         Encodings.named(options.getOrDefault("encoding", "utf8")));
+    if (all.binary() && (all.header() || !all.isUtf8())) {
+      throw SqlException.unsupported("HEADER or ENCODING in BINARY mode");
+    }
+    return all;
+  }
+
+  /** Returns what reads data of this kind. */
+  public CopyInput reader(CopiedRows rows, Zone zone) {
+    return switch (format) {
+      case TEXT, CSV -> new CopyReader(this, rows, zone);
+      case BINARY -> new BinaryCopyReader(rows);
+    };
+  }
+
+  public boolean binary() {
+    return format == Format.BINARY;
+  }
+
+  public boolean csv() {
+    return format == Format.CSV;
   }
 
   boolean isUtf8() {
@@ -72,11 +108,11 @@ public record CopyOptions(
     return Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
   }
 
-  private static boolean isCsv(String format) {
+  private static Format format(String format) {
     return switch (format.toLowerCase(Locale.ROOT)) {
-      case "csv" -> true;
-      case "text" -> false;
-      case "binary" -> throw SqlException.unsupported("COPY in binary format");
+      case "csv" -> Format.CSV;
+      case "text" -> Format.TEXT;
+      case "binary" -> Format.BINARY;
       default -> throw invalid("COPY format \"" + format + "\" not recognized");
     };
   }

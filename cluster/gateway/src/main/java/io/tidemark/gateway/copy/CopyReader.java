@@ -24,11 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the data of COPY FROM, in chunks that may end anywhere, into batches of a table's rows. */
-public final class CopyReader {
-  private static final int BATCH_ROWS = 1024;
-  private static final int BATCH_BYTES = 256 << 10;
-  private static final int MAX_LINE_BYTES = 16 << 20;
+/** Reads the data of COPY FROM as text or CSV. */
+public final class CopyReader implements CopyInput {
+  static final int MAX_LINE_BYTES = 16 << 20;
   static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
   /** Each encoding's byte-order mark. Those of UTF-32 begin with a NUL, or as UTF-16's does. */
@@ -40,19 +38,12 @@ public final class CopyReader {
   private static final int ROWS_THAT_MAY_BE_HEADERS = 10;
 
   private final CopyOptions options;
-  private final Relation.Table table;
-  private final List<Integer> columns;
+  private final CopiedRows rows;
   private final Zone zone;
-  private final Consumer<Batch> sink;
   private final FieldSplitter splitter;
   private final Headings headings;
   private final @Nullable Transcoder transcoder;
   private final ByteBuffer firstBytes = ByteBuffer.allocate(BYTE_ORDER_MARK.length);
-  private final Vector[] vectors;
-  private List<Vector> defaults = List.of();
-  private int batchRows;
-  private long batchBytes;
-  private long rowCount;
 
   private byte[] line = new byte[256];
   private int length;
@@ -68,46 +59,20 @@ public final class CopyReader {
   private boolean sawLoneCarriageReturn;
   private boolean sawEndMarker;
 
-  /**
-   * Makes a reader.
-   *
-   * @param columns the table's columns that the data holds; the others get their defaults
-   */
-  public CopyReader(
-      CopyOptions options,
-      Relation.Table table,
-      List<Integer> columns,
-      Zone zone,
-      Consumer<Batch> sink) {
+  public CopyReader(CopyOptions options, CopiedRows rows, Zone zone) {
     this.options = options;
-    this.table = table;
-    this.columns = columns;
+    this.rows = rows;
     this.zone = zone;
-    this.sink = sink;
     splitter = new FieldSplitter(options);
     transcoder = options.isUtf8() ? null : new Transcoder(options.encoding(), this::readUtf8);
-    headings = new Headings(columns.stream().map(i -> table.columns().get(i).name()).toList());
-    vectors = Batch.vectorsOf(table.types());
-  }
-
-  /** Takes a value for each of the table's columns, which it gets if the data does not hold it. */
-  public CopyReader withDefaults(List<Vector> values) {
-    defaults = values;
-    return this;
+    headings = new Headings(rows.names());
   }
 
   static boolean isEndMarker(byte[] bytes, int from, int to) {
     return to - from == 2 && bytes[from] == '\\' && bytes[from + 1] == '.';
   }
 
-  public int columnCount() {
-    return columns.size();
-  }
-
-  public long rowCount() {
-    return rowCount;
-  }
-
+  @Override
   public void read(byte[] chunk) {
     for (int i = 0; i < chunk.length && firstBytes.hasRemaining(); i++) {
       firstBytes.put(chunk[i]);
@@ -182,7 +147,8 @@ public final class CopyReader {
     return at;
   }
 
-  /** Reads a last line that has no line break, and hands over the remaining rows. */
+  /** The last line needs no line break. */
+  @Override
   public void finish() {
     decode(new byte[0], true);
     finishing = true;
@@ -199,14 +165,14 @@ public final class CopyReader {
           "the data is empty and lacks even its header; to load no rows, leave HEADER out",
           1);
     }
-    if (headerIsOdd && rowCount == 0) {
+    if (headerIsOdd && rows.count() == 0) {
       // A file of another format or with unknown line ends would otherwise load as no rows.
       throw badLine(
           SqlState.BAD_COPY_FILE_FORMAT,
           "all of the data was taken for its header, which does not fit the columns; check the file's format, delimiter and line ends, and that it is not UTF-16",
           1);
     }
-    flush();
+    rows.flush();
   }
 
   /** Among lines that end with LF, a lone CR belongs to a value and would split it in two. */
@@ -269,32 +235,36 @@ public final class CopyReader {
     linesRead += breaksInQuotes;
     breaksInQuotes = 0;
     length = 0;
-    if (batchRows == BATCH_ROWS || batchBytes >= BATCH_BYTES) {
-      flush();
-    }
+    rows.flushIfFull();
   }
 
   private void readLine(BytesVector fields) {
     // With one column, an empty line is a row.
-    if (fields.size == 1 && columns.size() > 1 && lineAsText().isBlank()) {
+    if (fields.size == 1 && rows.width() > 1 && lineAsText().isBlank()) {
       return;
     }
     if (options.header() && !sawHeader) {
       sawHeader = true;
-      headerIsOdd = fields.size != columns.size() || (finishing && !headings.namesAColumn(fields));
+      headerIsOdd = fields.size != rows.width() || (finishing && !headings.namesAColumn(fields));
       headings.checkHeader(fields, options.heading() == CopyOptions.Header.MATCH);
       return;
     }
-    if (fields.size != columns.size()) {
+    if (fields.size != rows.width()) {
       throw headings.wrongCount(fields, lineAsText(), options.delimiter());
     }
     boolean unsure =
         options.heading() == CopyOptions.Header.UNSTATED
             || options.heading() == CopyOptions.Header.PRESENT;
-    if (options.csv() && unsure && rowCount < ROWS_THAT_MAY_BE_HEADERS) {
+    if (options.csv() && unsure && rows.count() < ROWS_THAT_MAY_BE_HEADERS) {
       headings.checkIsData(fields);
     }
-    addRow(fields);
+    rows.add((i, type, into) -> {
+      if (fields.isNull(i)) {
+        into.addNull();
+      } else {
+        parse(type, fields.data, fields.starts[i], fields.lengths[i], into);
+      }
+    });
   }
 
   private String lineAsText() {
@@ -316,58 +286,8 @@ public final class CopyReader {
     }
   }
 
-  private void addRow(BytesVector fields) {
-    int i = 0;
-    try {
-      for (; i < fields.size; i++) {
-        Vector into = vectors[columns.get(i)];
-        if (fields.isNull(i)) {
-          into.addNull();
-        } else {
-          parse(column(i).type(), fields.data, fields.starts[i], fields.lengths[i], into);
-        }
-        countLast(into);
-      }
-    } catch (SqlException e) {
-      throw new SqlException(
-          e.state(), "column \"%s\": %s".formatted(column(i).name(), e.getMessage()));
-    }
-    batchRows++;
-    rowCount++;
-    for (int column = 0; column < vectors.length; column++) {
-      if (vectors[column].size == batchRows) {
-        continue;
-      }
-      if (defaults.isEmpty()) {
-        vectors[column].addNull();
-      } else {
-        vectors[column].addFrom(defaults.get(column), 0);
-      }
-      countLast(vectors[column]);
-    }
-  }
-
-  /** A row may take far more than its line, by its defaults or by numbers with exponents. */
-  private void countLast(Vector values) {
-    batchBytes += Vector.ROW_BYTES + values.memoryBytes(values.size - 1);
-    QueryMemory.DETACHED.checkFits(batchBytes);
-  }
-
-  private Column column(int field) {
-    return table.columns().get(columns.get(field));
-  }
-
-  private void flush() {
-    batchBytes = 0;
-    if (batchRows > 0) {
-      sink.accept(new Batch(vectors, batchRows));
-      Arrays.stream(vectors).forEach(Vector::clear);
-      batchRows = 0;
-    }
-  }
-
   private SqlException badLine(SqlState state, String message, long number) {
     return new SqlException(
-        state, "%s (COPY %s, line %d)".formatted(message, table.name(), number));
+        state, rows.located(message, number));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.copy;
 
+import io.tidemark.gateway.format.BinaryFormat;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.gateway.format.RowSize;
 import io.tidemark.query.QueryMemory;
@@ -15,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Writes the lines of COPY TO. */
+/** Writes the rows of COPY TO. */
 public final class CopyWriter {
   /** The characters that text format writes as a backslash and the letter at the same place. */
   static final String CONTROLS = "\b\f\n\r\t\u000b";
@@ -34,6 +35,8 @@ public final class CopyWriter {
 
   /** The columns whose texts can have no such byte. */
   private final boolean[] plain;
+
+  private boolean hasSignature;
 
   public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
@@ -65,6 +68,34 @@ public final class CopyWriter {
     return columns;
   }
 
+  public boolean isBinary() {
+    return options.binary();
+  }
+
+  /** Writes what ends binary data. */
+  public void writeTrailer(ByteBuf out) {
+    writeSignatureOnce(out);
+    out.writeShort(BinaryCopyReader.TRAILER);
+  }
+
+  /** Drivers expect it in one message with what follows. No flags are set, and no extension. */
+  private void writeSignatureOnce(ByteBuf out) {
+    if (!hasSignature) {
+      out.writeBytes(BinaryCopyReader.SIGNATURE).writeInt(0).writeInt(0);
+      hasSignature = true;
+    }
+  }
+
+  private void writeBinary(Batch batch, int row, ByteBuf out) {
+    writeSignatureOnce(out);
+    int start = out.writerIndex();
+    out.writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      BinaryFormat.write(columns.get(i).type(), batch.column(i), row, out);
+      RowSize.check(out.writerIndex() - start);
+    }
+  }
+
   public boolean hasHeader() {
     return options.header();
   }
@@ -78,10 +109,14 @@ public final class CopyWriter {
   /** Makes room for the text of the next row. */
   public void expect(int bytes) {
     fields.clear();
-    fields.reserveBytes(bytes);
+    fields.reserveBytes(options.binary() ? 0 : bytes);
   }
 
   public void writeRow(Batch batch, int row, ByteBuf out) {
+    if (options.binary()) {
+      writeBinary(batch, row, out);
+      return;
+    }
     fields.clear();
     long nullBytes = 0;
     // While no field needs care, the texts with the delimiters between them are the line.

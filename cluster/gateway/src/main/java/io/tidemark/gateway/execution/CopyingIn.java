@@ -1,6 +1,7 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.copy.CopiedRows;
+import io.tidemark.gateway.copy.CopyInput;
 import io.tidemark.query.Step;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
  *
  * @param room completes once the reader should get more
  */
-public record CopyingIn(CopyReader reader, Supplier<CompletableFuture<?>> room)
+public record CopyingIn(CopyInput reader, CopiedRows rows, boolean binary, Supplier<CompletableFuture<?>> room)
     implements Execution {
   @Override
   public Step next() {
@@ -20,6 +21,6 @@ public record CopyingIn(CopyReader reader, Supplier<CompletableFuture<?>> room)
 
   @Override
   public String tag(long rowsSent) {
-    return "COPY " + reader.rowCount();
+    return "COPY " + rows.count();
   }
 }

@@ -60,7 +60,9 @@ public record Subscribing(
     }
     session.transaction().requireSameReadEpoch();
     if (statement.copy() != null) {
-      CopyOptions.of(statement.copy());
+      if (CopyOptions.of(statement.copy()).binary()) {
+        throw SqlException.unsupported("a subscription as binary COPY");
+      }
     }
     List<SqlType> types = planning.plan().parameterTypes();
     List<@Nullable String> values = new ArrayList<>();

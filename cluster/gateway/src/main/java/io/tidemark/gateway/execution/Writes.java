@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.types.text.Zone;
+import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -86,20 +88,14 @@ final class Writes {
     session.transaction().keep(planning.snapshot());
     session.transaction().claims().add(session.actor(), planning.plan().needs());
     Transaction writes = session.transaction().writes();
-    return new CopyingIn(
-        new CopyReader(
-                options,
-                table,
-                copy.columns(),
-                session.variables().current().zone(),
-                rows -> writes.insert(table, rows))
-            .withDefaults(
-                Defaults.of(
-                    table,
-                    copy.columns(),
-                    planning.snapshot()::checkedTimeMicros,
-                    session.variables().current().zone())),
-        writes::room);
+    Zone zone = session.variables().current().zone();
+    CopiedRows rows =
+        new CopiedRows(
+            table,
+            copy.columns(),
+            Defaults.of(table, copy.columns(), planning.snapshot()::checkedTimeMicros, zone),
+            batch -> writes.insert(table, batch));
+    return new CopyingIn(options.reader(rows, zone), rows, options.binary(), writes::room);
   }
 
   static void checkWritable(Session session) {

@@ -2,6 +2,7 @@ package io.tidemark.gateway.format;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.Decimals;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.BytesVector;
@@ -128,7 +129,10 @@ public final class BinaryFormat {
       case BIGINT -> ((LongVector) into).add(in.readLong());
       case REAL -> ((DoubleVector) into).add(in.readFloat());
       case DOUBLE -> ((DoubleVector) into).add(in.readDouble());
-      case NUMERIC -> ((DecimalVector) into).add(BinaryNumerics.read(in));
+      case NUMERIC -> {
+        ((DecimalVector) into).add(BinaryNumerics.read(in));
+        Decimals.enforce(type, (DecimalVector) into, into.size - 1);
+      }
       case BYTEA, UUID -> ((BytesVector) into).add(rest(in));
       case TEXT, VARCHAR, UNKNOWN, JSON, JSONB -> {
         if (type.kind() == SqlType.Kind.JSONB && in.readByte() != JSONB_VERSION) {
@@ -147,7 +151,7 @@ public final class BinaryFormat {
         long micros = in.readLong();
         boolean endless = micros == Long.MAX_VALUE || micros == Long.MIN_VALUE;
         ((LongVector) into)
-            .add(endless ? Timestamps.infinity(micros) : Timestamps.timestamp(EPOCH_DAY, micros));
+            .add(endless ? Timestamps.infinity(micros) : Timestamps.round(type, Timestamps.timestamp(EPOCH_DAY, micros)));
       }
       case TIME -> ((LongVector) into).add(TimesOfDay.of(type, in.readLong()));
       case INTERVAL -> {

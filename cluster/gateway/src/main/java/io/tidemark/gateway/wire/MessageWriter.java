@@ -176,17 +176,25 @@ abstract class MessageWriter {
     end();
   }
 
-  void startCopyIn(int columnCount) {
-    startCopy('G', columnCount);
+  void startCopyIn(int columnCount, boolean binary) {
+    startCopy('G', columnCount, binary);
     flushSoon();
   }
 
   void startCopyOut(CopyWriter writer) {
-    startCopy('H', writer.columns().size());
+    startCopy('H', writer.columns().size(), writer.isBinary());
     if (writer.hasHeader()) {
       writer.writeHeader(begin('d'));
       end();
     }
+  }
+
+  void endCopyOut(CopyWriter writer) {
+    if (writer.isBinary()) {
+      writer.writeTrailer(begin('d'));
+      end();
+    }
+    signal(Signal.COPY_DONE);
   }
 
   void copyRow(CopyWriter writer, Batch batch, int row) {
@@ -235,9 +243,13 @@ abstract class MessageWriter {
     flushSoon();
   }
 
-  private void startCopy(char type, int columnCount) {
-    // Zero means text, first for the whole and then for each column.
-    begin(type).writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount);
+  private void startCopy(char type, int columnCount, boolean binary) {
+    // The format comes first for the whole and then for each column.
+    int format = binary ? 1 : 0;
+    begin(type).writeByte(format).writeShort(columnCount);
+    for (int i = 0; i < columnCount; i++) {
+      out.writeShort(format);
+    }
     end();
   }
 

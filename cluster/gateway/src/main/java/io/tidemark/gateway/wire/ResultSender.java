@@ -82,7 +82,7 @@ final class ResultSender implements AutoCloseable {
             ? copy.writer().columns()
             : Objects.requireNonNullElse(planning.plan().columns(), List.of());
     if (execution instanceof CopyingIn copy) {
-      client.out().startCopyIn(copy.reader().columnCount());
+      client.out().startCopyIn(copy.rows().width(), copy.binary());
       receiving = true;
     } else if (execution instanceof CopyingOut copy) {
       client.out().startCopyOut(copy.writer());
@@ -152,8 +152,8 @@ final class ResultSender implements AutoCloseable {
             return Progress.BLOCKED;
           }
           case Step.Done _ -> {
-            if (execution instanceof CopyingOut) {
-              client.out().signal(MessageWriter.Signal.COPY_DONE);
+            if (execution instanceof CopyingOut copy) {
+              client.out().endCopyOut(copy.writer());
             }
             return Progress.DONE;
           }

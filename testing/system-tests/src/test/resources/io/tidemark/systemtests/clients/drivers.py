@@ -87,7 +87,8 @@ async def use_asyncpg():
         query = "SELECT array_agg(attname) FROM pg_attribute WHERE attrelid = 'items'::regclass AND attnum = 1"
         same(await pool.fetchval(query), ["shop"])
         await pool.execute("CREATE TABLE from_asyncpg (n int PRIMARY KEY)")
-        await pool.executemany("INSERT INTO from_asyncpg VALUES ($1)", [(n,) for n in range(100)])
+        await pool.executemany("INSERT INTO from_asyncpg VALUES ($1)", [(n,) for n in range(50)])
+        await pool.copy_records_to_table("from_asyncpg", records=[(n,) for n in range(50, 100)])
         async with pool.acquire() as connection, connection.transaction():
             rows = connection.cursor("SELECT n FROM from_asyncpg ORDER BY n", prefetch=7)
             same([row["n"] async for row in rows], list(range(100)))
