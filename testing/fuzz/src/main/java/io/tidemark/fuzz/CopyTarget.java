@@ -1,9 +1,9 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.gateway.copy.CopiedRows;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.copy.CopyWriter;
@@ -79,13 +79,16 @@ final class CopyTarget {
     CopyReader reader =
         new CopyReader(
             options,
-new CopiedRows(table,
-            IntStream.range(0, columns.size()).boxed().toList(),
-List.of(),
-            batch -> {
-              rows.addAll(ValueTarget.texts(table.types(), batch));
-              IntStream.range(0, batch.size()).forEach(row -> writer.writeRow(batch, row, written));
-            }), Zone.UTC);
+            new CopiedRows(
+                table,
+                IntStream.range(0, columns.size()).boxed().toList(),
+                List.of(),
+                batch -> {
+                  rows.addAll(ValueTarget.texts(table.types(), batch));
+                  IntStream.range(0, batch.size())
+                      .forEach(row -> writer.writeRow(batch, row, written));
+                }),
+            Zone.UTC);
     try {
       for (int at = 0; at < data.length; at += chunkBytes) {
         reader.read(Arrays.copyOfRange(data, at, at + chunkBytes));

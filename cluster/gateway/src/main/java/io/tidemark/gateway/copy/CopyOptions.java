@@ -1,8 +1,8 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -66,14 +66,15 @@ public record CopyOptions(
     if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r')) {
       throw invalid("COPY null representation cannot hold the delimiter or a line break");
     }
-    CopyOptions all = new CopyOptions(
-        format,
-        options.containsKey("header") ? heading(options.get("header")) : Header.UNSTATED,
-        delimiter,
-        quote,
-        character(options, "escape", quote),
-        nullText.getBytes(StandardCharsets.UTF_8),
-        Encodings.named(options.getOrDefault("encoding", "utf8")));
+    CopyOptions all =
+        new CopyOptions(
+            format,
+            options.containsKey("header") ? heading(options.get("header")) : Header.UNSTATED,
+            delimiter,
+            quote,
+            character(options, "escape", quote),
+            nullText.getBytes(StandardCharsets.UTF_8),
+            Encodings.named(options.getOrDefault("encoding", "utf8")));
     if (all.binary() && (all.header() || !all.isUtf8())) {
       throw SqlException.unsupported("HEADER or ENCODING in BINARY mode");
     }

@@ -1,10 +1,6 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.query.QueryMemory;
-import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -17,9 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -287,7 +281,6 @@ public final class CopyReader implements CopyInput {
   }
 
   private SqlException badLine(SqlState state, String message, long number) {
-    return new SqlException(
-        state, rows.located(message, number));
+    return new SqlException(state, rows.located(message, number));
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.gateway.format.BinaryFormat;
 import io.netty.buffer.ByteBuf;
+import io.tidemark.gateway.format.BinaryFormat;
 import io.tidemark.gateway.format.RowSize;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;

@@ -11,7 +11,8 @@ import java.util.function.Supplier;
  *
  * @param room completes once the reader should get more
  */
-public record CopyingIn(CopyInput reader, CopiedRows rows, boolean binary, Supplier<CompletableFuture<?>> room)
+public record CopyingIn(
+    CopyInput reader, CopiedRows rows, boolean binary, Supplier<CompletableFuture<?>> room)
     implements Execution {
   @Override
   public Step next() {

@@ -1,9 +1,7 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.types.text.Zone;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
-import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
@@ -22,6 +20,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
+import io.tidemark.types.text.Zone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -2,12 +2,12 @@ package io.tidemark.gateway.format;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.Decimals;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.DecimalVector;
+import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.InputLimit;
 import io.tidemark.types.Interval;
@@ -151,7 +151,10 @@ public final class BinaryFormat {
         long micros = in.readLong();
         boolean endless = micros == Long.MAX_VALUE || micros == Long.MIN_VALUE;
         ((LongVector) into)
-            .add(endless ? Timestamps.infinity(micros) : Timestamps.round(type, Timestamps.timestamp(EPOCH_DAY, micros)));
+            .add(
+                endless
+                    ? Timestamps.infinity(micros)
+                    : Timestamps.round(type, Timestamps.timestamp(EPOCH_DAY, micros)));
       }
       case TIME -> ((LongVector) into).add(TimesOfDay.of(type, in.readLong()));
       case INTERVAL -> {

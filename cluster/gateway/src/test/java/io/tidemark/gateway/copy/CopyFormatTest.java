@@ -53,7 +53,10 @@ class CopyFormatTest {
     Vector fallback = TextFormat.parse(SqlType.TEXT, "default");
     List<String> values = new ArrayList<>();
     CopyReader reader =
-        new CopyReader(CopyOptions.of(TEXT), new CopiedRows(TABLE, List.of(1), List.of(fallback, fallback), addingTo(values)), Zone.UTC);
+        new CopyReader(
+            CopyOptions.of(TEXT),
+            new CopiedRows(TABLE, List.of(1), List.of(fallback, fallback), addingTo(values)),
+            Zone.UTC);
     reader.read("\\N\nx\n".getBytes(StandardCharsets.UTF_8));
     reader.finish();
     assertThat(values).containsExactly("default", null, "default", "x");
@@ -63,7 +66,11 @@ class CopyFormatTest {
   void rowsWithALongDefaultComeInSmallBatches() {
     Vector fallback = TextFormat.parse(SqlType.TEXT, "x".repeat(100_000));
     List<Integer> sizes = new ArrayList<>();
-    new CopyReader(CopyOptions.of(TEXT), new CopiedRows(TABLE, List.of(1), List.of(fallback, fallback), b -> sizes.add(b.size())), Zone.UTC)
+    new CopyReader(
+            CopyOptions.of(TEXT),
+            new CopiedRows(
+                TABLE, List.of(1), List.of(fallback, fallback), b -> sizes.add(b.size())),
+            Zone.UTC)
         .read("x\n".repeat(9).getBytes(StandardCharsets.UTF_8));
     assertThat(sizes).containsExactly(3, 3, 3);
   }
@@ -244,7 +251,10 @@ class CopyFormatTest {
   private static List<String> read(Map<String, String> options, byte[] data) {
     List<String> values = new ArrayList<>();
     CopyReader reader =
-        new CopyReader(CopyOptions.of(options), new CopiedRows(TABLE, List.of(0, 1), List.of(), addingTo(values)), Zone.UTC);
+        new CopyReader(
+            CopyOptions.of(options),
+            new CopiedRows(TABLE, List.of(0, 1), List.of(), addingTo(values)),
+            Zone.UTC);
     for (byte b : data) {
       reader.read(new byte[] {b});
     }
