@@ -38,7 +38,7 @@ final class FetchAnswers {
     GO_ON,
     /** The budget has no room for the batches, so they were dropped. */
     MAKE_ROOM,
-    /** The broker refused, perhaps because the partition has another leader. */
+    /** The broker refused, perhaps because the partition has another leader, or a proof is due. */
     RETRY
   }
 
@@ -274,7 +274,7 @@ final class FetchAnswers {
     }
     if (!gapRule.followsLastRecord(
         asked, partition.continuity.tracelessEpoch(), data.logStartOffset())) {
-      return Next.GO_ON;
+      return Next.RETRY;
     }
     Integer batchBytes = records.firstBatchSize();
     long granted = FetchedBatches.heapBytes(records);

@@ -98,7 +98,7 @@ final class KafkaMonitor implements TopicMonitor {
   private final long startAt;
   private final Clock clock;
   private final TailWatch tails = new TailWatch();
-  private final LeaderWatch leaders = new LeaderWatch(tails::confirms);
+  private final LeaderWatch leaders = new LeaderWatch(tails::wordOf);
   private @Nullable Round round;
   private @Nullable Found lastFound;
   private volatile @Nullable Places began;

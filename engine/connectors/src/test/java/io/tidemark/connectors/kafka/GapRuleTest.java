@@ -18,6 +18,9 @@ import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import io.tidemark.plan.source.LeaderProof;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -52,6 +55,28 @@ class GapRuleTest {
         }
       };
   private GapRule gapRule = new GapRule(null, new GapRule.Options("s", false), readersClock);
+
+  @Test
+  void aLeaderWithoutTheLastRecordStopsTheReaderOnlyOnceItIsKnownToGetNoProof()
+      throws UnreadableLog {
+    var asked =
+        new FetchAnswers.Asked(
+            new PartitionBuffer(new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 7),
+            7,
+            0,
+            null,
+            false,
+            -1);
+    NeededRecords events = NeededRecords.events(true, 0, List.of()).clearing(List.of());
+
+    gapRule.needs(events.provenBy(new TreeMap<>(Map.of(0, new LeaderProof(7, 1, false, false)))));
+    assertThat(gapRule.followsLastRecord(asked, 1, 0)).isTrue();
+    assertThat(gapRule.followsLastRecord(asked, 2, 0)).isFalse();
+
+    gapRule.needs(events.provenBy(new TreeMap<>(Map.of(0, new LeaderProof(7, 1, false, true)))));
+    assertThatThrownBy(() -> gapRule.followsLastRecord(asked, 2, 0))
+        .hasMessageContaining("while nobody watched");
+  }
 
   @Test
   void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {

@@ -7,7 +7,7 @@ package io.tidemark.plan.source;
  * @param offset the source's next one
  * @param leaderEpoch up to this one, each leader was seen to go on from what the source had read
  * @param isRecordGone whether retention was seen to take the record from one of those
- * @param isOutdated whether a later leader has come that this does not cover
+ * @param isOutdated whether a later leader has come that this will not cover
  */
 public record LeaderProof(long offset, int leaderEpoch, boolean isRecordGone, boolean isOutdated) {
   /** Returns it for one more leader that has been seen to go on. */

@@ -83,6 +83,15 @@ public record NeededRecords(
     return proof == null || !proof.covers(offset, leaderEpoch);
   }
 
+  /**
+   * Returns whether later orders may bring the proof that a partition lacks. A reader can meet a
+   * new leader before the monitor has asked that one, and before its answer has been committed.
+   */
+  public boolean mayGetProofOf(int partition) {
+    LeaderProof proof = leaderProofs == null ? null : leaderProofs.get(partition);
+    return cleared != null && (proof == null || !proof.isOutdated());
+  }
+
   public boolean isAnyNeeded() {
     return allEvents || sinceMillis != NONE.sinceMillis;
   }

@@ -143,7 +143,7 @@ public final class GapRule {
    * Throws if a new leader lacks the last record read, unless there is a {@link LeaderProof}: its
    * log may have been truncated, and have grown back. Whatever compaction has taken from such a log
    * has a successor, so an upsert source needs only the deletes to have been kept. It returns false
-   * if the topic's settings have to be asked for first.
+   * if the topic's settings have to be asked for first, or a proof may still come.
    *
    * @param leaderEpoch see {@link Continuity#tracelessEpoch}
    */
@@ -165,6 +165,9 @@ public final class GapRule {
           && nowMillis - needs.sinceMillis() < settings.deleteRetentionMillis()) {
         return true;
       }
+    }
+    if (needs.mayGetProofOf(asked.index())) {
+      return false;
     }
     throw new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,

@@ -18,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * compaction change that word later. Safe from any thread.
  */
 public final class LeaderWatch {
-  /** Tells whether a leader has said that its log goes on from an offset. */
+  /** Whether a leader's log goes on from an offset. */
+  public enum Word {
+    GOES_ON,
+    UNKNOWN,
+    /** The leader has yet to answer. */
+    AWAITED
+  }
+
+  /** Tells what leaders have said. */
   public interface Answers {
-    boolean confirms(int partition, int leaderEpoch, long offset, int mark);
+    Word of(int partition, int leaderEpoch, long offset, int mark);
   }
 
   /** The latest look at the topic, and the leaders at the first one after a break in the watch. */
@@ -77,13 +85,15 @@ public final class LeaderWatch {
     boolean hasExpired = look.found.starts()[partition] >= offset;
     boolean wasWatched = proven >= look.afterBreak.leaderEpoch(partition);
     boolean hasRecord = !hasExpired && !look.found.cleanup().compacts();
-    if (leader > proven
-        && (wasWatched || hasRecord)
-        && answers.confirms(partition, leader, offset, mark)) {
+    Word word =
+        leader > proven && (wasWatched || hasRecord)
+            ? answers.of(partition, leader, offset, mark)
+            : Word.UNKNOWN;
+    if (word == Word.GOES_ON) {
       proven = leader;
     }
     boolean isGone =
         (earlier.isRecordGone() && earlier.offset() == offset) || (hasExpired && leader <= proven);
-    return new LeaderProof(offset, proven, isGone, leader > proven && !isGone);
+    return new LeaderProof(offset, proven, isGone, leader > proven && !isGone && word != Word.AWAITED);
   }
 }

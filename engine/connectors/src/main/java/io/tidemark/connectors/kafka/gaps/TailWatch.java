@@ -6,6 +6,7 @@ import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.plan.source.TailDoubt;
+import io.tidemark.connectors.kafka.gaps.LeaderWatch.Word;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -76,12 +77,14 @@ public final class TailWatch {
     return marks;
   }
 
-  /** Returns whether a leader has said that its log goes on from an offset. */
-  public synchronized boolean confirms(int partition, int leaderEpoch, long offset, int mark) {
+  /** Returns what a leader has said of an offset. None is asked about a known truncation. */
+  public synchronized Word wordOf(int partition, int leaderEpoch, long offset, int mark) {
     Answer answer = answers.get(partition);
-    return answer != null
-        && answer.question.equals(new Question(Marks.leaderEpoch(mark), leaderEpoch))
-        && answer.confirms(offset, mark);
+    if (answer == null
+        || !answer.question.equals(new Question(Marks.leaderEpoch(mark), leaderEpoch))) {
+      return Marks.wasTruncated(mark) ? Word.UNKNOWN : Word.AWAITED;
+    }
+    return answer.confirms(offset, mark) ? Word.GOES_ON : Word.UNKNOWN;
   }
 
   /** Returns the doubts by partition, and notes what to ask about those that are unchecked. */

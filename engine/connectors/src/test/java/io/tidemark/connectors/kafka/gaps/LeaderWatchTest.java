@@ -19,7 +19,7 @@ class LeaderWatchTest {
   private static final Places READ = new Places(OFFSETS, new int[] {Marks.exact(0)});
 
   private static LeaderWatch afterFirstLook() {
-    LeaderWatch watch = new LeaderWatch((_, _, _, _) -> true);
+    LeaderWatch watch = new LeaderWatch((_, _, _, _) -> LeaderWatch.Word.GOES_ON);
     watch.see(
         new Layout(Uuid.ZERO_UUID, 1, Map.of(), Map.of(0, 1), Set.of()),
         new Found("log", OFFSETS, OFFSETS, 0));
@@ -29,6 +29,23 @@ class LeaderWatchTest {
   @Test
   void aLeaderThatNobodySawComeHasNoProof() {
     assertThat(afterFirstLook().proofs(READ, new TreeMap<>()))
+        .containsExactly(Map.entry(0, new LeaderProof(7, 0, false, true)));
+  }
+
+  @Test
+  void oneThatCameUnderWatchIsJudgedOnlyByItsAnswer() {
+    LeaderWatch.Word[] word = {LeaderWatch.Word.AWAITED};
+    LeaderWatch watch = new LeaderWatch((_, _, _, _) -> word[0]);
+    watch.see(
+        new Layout(Uuid.ZERO_UUID, 1, Map.of(), Map.of(0, 0), Set.of()),
+        new Found("log", new long[1], OFFSETS, 0));
+    watch.see(
+        new Layout(Uuid.ZERO_UUID, 1, Map.of(), Map.of(0, 1), Set.of()),
+        new Found("log", OFFSETS, OFFSETS, 0));
+    assertThat(watch.proofs(READ, new TreeMap<>())).isEmpty();
+
+    word[0] = LeaderWatch.Word.UNKNOWN;
+    assertThat(watch.proofs(READ, new TreeMap<>()))
         .containsExactly(Map.entry(0, new LeaderProof(7, 0, false, true)));
   }
 
