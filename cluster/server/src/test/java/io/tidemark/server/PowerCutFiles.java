@@ -52,6 +52,10 @@ public final class PowerCutFiles implements WatchedFiles.Watcher {
 
   @Override
   public void synced(Path path) throws IOException {
+    if (!path.startsWith(realRoot)) {
+      // The folders above it are durable, and other programs' files come and go in them.
+      return;
+    }
     if (!Files.isDirectory(path)) {
       syncedSizes.put(inode(path), Files.size(path));
       return;
