@@ -70,6 +70,22 @@ final class Console {
   }
 
   /**
+   * Tells whether the request's SQL surely only reads. A browser asks beforehand, since a run that
+   * it cancels has no answer.
+   */
+  static HttpReply onlyReads(HttpRequest request) {
+    boolean onlyReads;
+    try {
+      onlyReads = WholeScript.check(request.body());
+    } catch (SQLException _) {
+      // Its run will be refused, with the reason.
+      onlyReads = true;
+    }
+    return new HttpReply(
+        HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(onlyReads));
+  }
+
+  /**
    * Runs the request's SQL in a session of its own, and cancels it if the browser hangs up. Another
    * site's page cannot send the login's header, so it is needed even where any password does.
    */

@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.syntax.Lexer;
 import io.tidemark.types.SqlException;
 import java.sql.SQLException;
@@ -37,6 +38,22 @@ final class WholeScript {
     }
   }
 
+  private static boolean namesLastingEffect(String statement) {
+    Lexer lexer = new Lexer(statement);
+    try {
+      while (lexer.next() != Lexer.Kind.END) {
+        if ((lexer.kind() == Lexer.Kind.WORD || lexer.kind() == Lexer.Kind.QUOTED_NAME)
+            && SessionFunctions.hasLastingEffect(lexer.value())) {
+          return true;
+        }
+      }
+      return false;
+    } catch (SqlException _) {
+      // The gateway stops at the same place, and runs nothing of this statement.
+      return false;
+    }
+  }
+
   /**
    * Throws if the script depends on an earlier run, or leaves something for a later one.
    *
@@ -56,7 +73,7 @@ final class WholeScript {
     for (NativeQuery statement : statements) {
       String word = firstWord(statement.nativeSql);
       last = word.isEmpty() ? last : word;
-      onlyReads &= HARMLESS.contains(word);
+      onlyReads &= HARMLESS.contains(word) && !namesLastingEffect(statement.nativeSql);
       switch (word) {
         case "BEGIN", "START" -> inBlock = true;
         case "COMMIT", "END", "ROLLBACK", "ABORT" -> {

@@ -42,8 +42,6 @@ const LAST_DAY = `
     FROM tidemark.incidents ORDER BY ended_at IS NOT NULL, started_at DESC`;
 const COSTS = `
   SELECT name, round(cpu_seconds::numeric, 3) AS cpu_seconds, rows_in, rows_out, memory_bytes, disk_bytes FROM tidemark.view_costs`;
-// Any other statement, or one behind a comment, may write.
-const ONLY_READS = /^\s*(select|table|values|show|set|$)/i;
 
 const byId = id => document.getElementById(id);
 const sleep = millis => new Promise(resolve => setTimeout(resolve, millis));
@@ -356,13 +354,14 @@ byId('query').addEventListener('submit', async event => {
   const sql = byId('sql').value;
   showRunning(true);
   byId('results').replaceChildren();
-  const {results, sqlstate, error, unanswered} =
-    await run('sql', sql, mine, AbortSignal.any([mine.ended.signal, cancelled.signal]));
+  const signal = AbortSignal.any([mine.ended.signal, cancelled.signal]);
+  const onlyReads = await run('only-reads', sql, mine, signal);
+  const {results, sqlstate, error, unanswered} = onlyReads.error ? onlyReads : await run('sql', sql, mine, signal);
   if (session !== mine) {
     return;
   }
   const reason = cancelled.signal.aborted ? 'Cancelled.' : error;
-  const failure = unanswered && !sql.split(';').every(statement => ONLY_READS.test(statement))
+  const failure = unanswered && onlyReads === false
     ? `${reason} A change may have taken effect, so check before you run it again.`
     : sqlstate ? `${error} (${sqlstate})` : reason;
   byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : describeResults(results)));

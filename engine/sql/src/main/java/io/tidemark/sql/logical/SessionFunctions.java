@@ -46,14 +46,14 @@ public final class SessionFunctions {
           Map.entry(
               "replace_node", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)));
 
-  private static final Set<String> EFFECTS =
+  private static final Set<String> PASSING_EFFECTS = Set.of("set_config", "wait_for_offset");
+
+  private static final Set<String> LASTING_EFFECTS =
       Set.of(
-          "set_config",
           "pg_cancel_backend",
           "pg_terminate_backend",
           "pin_epoch",
           "release_epoch",
-          "wait_for_offset",
           "add_nodes",
           "drain_nodes",
           "remove_nodes",
@@ -64,7 +64,12 @@ public final class SessionFunctions {
 
   /** Returns whether a function is called for what it does, and not only for its result. */
   public static boolean hasEffect(String name) {
-    return EFFECTS.contains(name);
+    return PASSING_EFFECTS.contains(name) || hasLastingEffect(name);
+  }
+
+  /** Returns whether what a function does may outlast its session. */
+  public static boolean hasLastingEffect(String name) {
+    return LASTING_EFFECTS.contains(name);
   }
 
   /** Finds one of the functions, if it accepts these arguments. */

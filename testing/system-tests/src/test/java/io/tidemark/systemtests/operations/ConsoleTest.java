@@ -222,6 +222,11 @@ class ConsoleTest {
     page.element("cancel").click();
     page.awaitText("results", "Cancelled");
     assertThat(page.element("results").getText()).doesNotContain("taken effect");
+
+    page.type("sql", "SELECT release_epoch(1); SELECT wait_for_offset('orders', 0, 1000000000)");
+    new Actions(page.browser()).click(page.element("run")).pause(500).perform();
+    page.element("cancel").click();
+    page.awaitText("results", "may have taken effect");
   }
 
   @Test
@@ -347,6 +352,8 @@ class ConsoleTest {
     assertThat(post(insert.repeat(249) + "INSERT INTO lines VALUES ('x')")).contains("22P02");
     assertThat(post("SELECT count(*) FROM lines")).contains("[[\"0\"]]");
     assertThat(post(insert + "SELECT repeat('x', 5000000)")).contains("may have taken effect");
+    assertThat(post("SELECT PIN_EPOCH(); SELECT repeat('x', 5000000)"))
+        .contains("may have taken effect");
   }
 
   @Test
