@@ -377,15 +377,14 @@ class ConsoleTest {
 
   @Test
   void aSourceThatRejectsItsEventsIsListedAsTroubleAndSoIsAPause() throws Exception {
-    try (KafkaBroker broker = KafkaBroker.start(dir.resolve("garbled"))) {
+    try (KafkaBroker broker = KafkaBroker.start(dir.resolve("garbled"));
+        var producer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
       broker.createTopic("garbled", 1);
-      try (var producer =
-          new KafkaProducer<>(
-              Map.<String, Object>of("bootstrap.servers", broker.address()),
-              new StringSerializer(),
-              new StringSerializer())) {
-        producer.send(new ProducerRecord<>("garbled", "not JSON")).get();
-      }
+      producer.send(new ProducerRecord<>("garbled", "not JSON")).get();
       administer(
           "CREATE SOURCE garbled (n BIGINT) WITH (connector = 'kafka', brokers = '%s', topic = 'garbled', format = 'json')"
               .formatted(broker.address()),
@@ -399,10 +398,13 @@ class ConsoleTest {
           "CREATE SINK garbled_out FROM garbled_sum WITH (connector = 'kafka', brokers = '%s', topic = 'out', format = 'json', envelope = 'debezium', key = 'n')"
               .formatted(createdTopic(broker, "out")));
       eventually().until(() -> boxOf("garbled_out").matches("sink, [\\d.]+ s"));
-      administer("ALTER SOURCE garbled PAUSE", "ALTER SINK garbled_out PAUSE");
+      // A sink ages only while it owes a change.
+      administer("ALTER SINK garbled_out PAUSE");
+      page.awaitText("trouble", "Sink garbled_out is paused");
+      producer.send(new ProducerRecord<>("garbled", "{\"n\": 1}")).get();
+      administer("SELECT wait_for_offset('garbled', 0, 1)", "ALTER SOURCE garbled PAUSE");
 
       page.awaitText("trouble", "Source garbled is paused");
-      page.awaitText("trouble", "Sink garbled_out is paused");
       assertThat(boxOf("garbled")).startsWith("source, paused");
       assertThat(page.texts("#graph .stale title")).contains("garbled_out");
       eventually()
