@@ -94,6 +94,7 @@ public final class LeaderWatch {
     }
     boolean isGone =
         (earlier.isRecordGone() && earlier.offset() == offset) || (hasExpired && leader <= proven);
-    return new LeaderProof(offset, proven, isGone, leader > proven && !isGone && word != Word.AWAITED);
+    return new LeaderProof(
+        offset, proven, isGone, leader > proven && !isGone && word != Word.AWAITED);
   }
 }
