@@ -51,6 +51,11 @@ install_test_tools() {
   command -v npm >/dev/null || install_packages nodejs npm
   [[ -d $TEST_TOOLS/drivers/node_modules/pg ]] || npm install --silent --prefix "$TEST_TOOLS/drivers" pg@8.23.1
 
+  # MigrationToolsTest runs TypeORM, and DbtTest dbt.
+  [[ -d $TEST_TOOLS/typeorm/node_modules/typeorm ]] ||
+    npm install --silent --prefix "$TEST_TOOLS/typeorm" typeorm@1.1.4 pg@8.23.1
+  install_from_conda dbt bin/dbt python=3.10 dbt-core=1.11.7 psycopg2=2.9
+
   # The S3 server that ContinuousBackupTest runs.
   install_from_conda s3 bin/minio minio-server=2025.01.20
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
@@ -97,6 +98,20 @@ public final class Executions {
         yield Execution.done("SET");
       }
       case SessionStatement.Show show -> new Showing(show.name(), session.variables().current());
+      case SessionStatement.Lock _ -> {
+        if (alone) {
+          throw new SqlException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+        }
+        session.transaction().keepForQuery(planning.snapshot());
+        yield Execution.done("LOCK TABLE");
+      }
+      case SessionStatement.Prepare(var name, var sql, var types, var columns) -> {
+        session.statements().makeRoomFor(name);
+        session.statements().put(name, new Prepared(session.services().plans().parseAsWritten(sql, types), types, columns));
+        yield Execution.done("PREPARE");
+      }
+      // Planning has put the prepared statement in the place of the first EXECUTE.
+      case SessionStatement.Execute _ -> throw SqlException.unsupported("EXECUTE of an EXECUTE");
       case SessionStatement.Deallocate(var name) -> deallocate(session, name);
       case SessionStatement.DiscardAll _ -> discardAll(session);
       case SessionStatement.Nothing(var tag) -> Execution.done(tag);

@@ -220,6 +220,7 @@ public record Plan(
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       // Each FETCH needs the rights as they are then.
       case Statement.Declare _, SessionStatement.Fetch _ -> false;
+      case SessionStatement.Lock _, SessionStatement.Prepare _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
       case SessionStatement.Begin _,
@@ -232,6 +233,7 @@ public record Plan(
           !set.name().matches("role|session_authorization") || set.value() == null;
       case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
       case SessionStatement.Deallocate _,
+ SessionStatement.Execute _,
           SessionStatement.Close _,
           SessionStatement.DiscardAll _,
           SessionStatement.Nothing _ ->
@@ -301,7 +303,7 @@ public record Plan(
   }
 
   /** Reads the constants that were lifted out of a text, as this plan's parameters. */
-  public Vector[] readConstants(List<String> values, Zone zone) {
+  public Vector[] readConstants(List<? extends @Nullable String> values, Zone zone) {
     Vector[] read = new Vector[values.size()];
     Arrays.setAll(read, i -> TextFormat.parse(parameterTypes.get(i), values.get(i), zone));
     return read;

@@ -42,6 +42,12 @@ public final class Planning implements AutoCloseable {
   private @Nullable CompletableFuture<Snapshot> snapshot;
   private @Nullable CompletableFuture<Plan> plan;
   private Vector @Nullable [] constants;
+
+  private @Nullable SqlText executedText;
+
+  /** Those of an EXECUTE. */
+  private @Nullable List<@Nullable String> arguments;
+
   private Snapshot.@Nullable Hold hold;
   private @Nullable Allowance textMemory;
   private boolean scanning;
@@ -90,7 +96,8 @@ public final class Planning implements AutoCloseable {
       return true;
     }
     if (plan == null) {
-      plan = startPlanning(statements.get(index));
+      Template template = executed(statements.get(index));
+      plan = template == null ? null : startPlanning(template);
     }
     if (plan == null) {
       return false;
@@ -115,8 +122,35 @@ public final class Planning implements AutoCloseable {
       return false;
     }
     lockedNanos = OptionalLong.empty();
+    if (arguments != null && !requireNonNull(plan).isCompletedExceptionally()) {
+      constants = plan().readConstants(arguments, zone());
+      return true;
+    }
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /** Returns the statement itself, or the one that it executes. That is null until it is parsed. */
+  private @Nullable Template executed(Template template) {
+    CompletableFuture<Plan> local = template.localPlan();
+    if (local == null || !(local.resultNow().statement() instanceof SessionStatement.Execute execute)) {
+      return template;
+    }
+    Prepared prepared = session.statements().get(execute.name());
+    if (execute.arguments().size() != prepared.parameterTypes().size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR,
+          "wrong number of parameters for prepared statement \"%s\"".formatted(execute.name()));
+    }
+    if (executedText == null) {
+      executedText = session.services().plans().parseAsWritten(prepared.text().sql(), prepared.parameterTypes());
+    }
+    admit(executedText.statements());
+    if (!session.waiter().isReady(executedText.statements())) {
+      return null;
+    }
+    arguments = execute.arguments();
+    return ClientFutures.result(executedText.statements()).stream().findFirst()
+        .orElseThrow(() -> SqlException.unsupported("EXECUTE of an empty statement"));
   }
 
   /**

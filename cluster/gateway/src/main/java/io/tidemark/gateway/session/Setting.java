@@ -41,6 +41,8 @@ public enum Setting {
   LOCK_TIMEOUT("lock_timeout", "0"),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
   ROLE("role", "none"),
+  /** No table has policies, so it changes nothing. */
+  ROW_SECURITY("row_security", "on"),
   SEARCH_PATH("search_path", SearchPath.DEFAULT),
   SERVER_ENCODING("server_encoding", "UTF8"),
   SERVER_VERSION("server_version", "15.0 (Tidemark)"),
@@ -48,6 +50,7 @@ public enum Setting {
   /** A session starts with the name of its user. */
   SESSION_AUTHORIZATION("session_authorization", ""),
   STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
+  SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "off"),
   TIME_ZONE("TimeZone", "UTC"),
   TRANSACTION_ISOLATION("transaction_isolation", "repeatable read"),
   TRANSACTION_READ_ONLY("transaction_read_only", "off");
@@ -113,7 +116,7 @@ public enum Setting {
         require(DURATION.matcher(value).matches(), value);
         yield value;
       }
-      case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> {
+      case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY, ROW_SECURITY -> {
         require(value.matches("(?i)on|true|yes|1|off|false|no|0"), value);
         yield value.matches("(?i)on|true|yes|1") ? "on" : "off";
       }

@@ -218,7 +218,9 @@ final class ExtendedQuery {
       if (planning.statementCount() == 0) {
         return new Prepared(planning.text(), List.of(), null);
       }
-      return Prepared.of(planning.text(), planning.plan());
+      return planning.constants() == null
+          ? Prepared.of(planning.text(), planning.plan())
+          : new Prepared(planning.text(), List.of(), planning.plan().columns());
     }
   }
 }

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The definitions of the tables and views in pg_catalog and information_schema. */
 public final class CatalogSchema {
+  /** The last column of each table whose id is fixed. It holds that id, and {@code *} omits it. */
+  public static final String TABLE_OID = "tableoid";
+
+  private static final Pattern FIXED_OID = Pattern.compile("^(\\w+)(=\\d+)(.*)", Pattern.DOTALL);
   private static final int FIRST_TABLE_ID = 500;
   private static final int FIRST_VIEW_ID = 700;
   private static final Pattern COLUMN = Pattern.compile("(\\w+)(?::(\\w+)(\\[])?)?(?:=(.*))?");
@@ -39,7 +43,8 @@ public final class CatalogSchema {
   static {
     int id = FIRST_TABLE_ID;
     for (String paragraph : paragraphs("tables.txt")) {
-      List<String> words = words("pg_catalog." + paragraph);
+      List<String> words =
+          words("pg_catalog." + FIXED_OID.matcher(paragraph).replaceFirst("$1$3 " + TABLE_OID + ":oid$2"));
       add(new Relation.Virtual(new RelationId(id++), headerOf(words), columns(words)));
     }
     id = FIRST_VIEW_ID;
@@ -76,6 +81,11 @@ public final class CatalogSchema {
 
   public static @Nullable String defaultOf(Relation table, Column column) {
     return DEFAULTS.get(table.name() + "." + column.name());
+  }
+
+  /** Returns the id that PostgreSQL has fixed for a table, if it has. */
+  public static Optional<Integer> fixedOidOf(Relation table) {
+    return find(table.id()).map(own -> DEFAULTS.get(own.name() + "." + TABLE_OID)).map(Integer::valueOf);
   }
 
   private static void add(Relation relation) {

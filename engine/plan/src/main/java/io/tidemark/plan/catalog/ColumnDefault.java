@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import java.util.Optional;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
@@ -53,6 +54,12 @@ public record ColumnDefault(
         aliases,
         leavesKeysAlone,
         written);
+  }
+
+  /** Returns the text of a value that is no constant, if that is known. */
+  public Optional<String> computation() {
+    boolean isNow = value instanceof Expr.Call call && call.function().equals("now");
+    return Optional.of(written.isEmpty() && isNow ? "now()" : written).filter(text -> !text.isEmpty());
   }
 
   /** Returns the default of one column, for a session in the given zone. */

@@ -1,5 +1,8 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Column;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that controls a session, its transaction or its cursors, and names no relation. */
@@ -28,6 +31,16 @@ public sealed interface SessionStatement extends Statement {
 
   /** SHOW. */
   record Show(String name) implements SessionStatement {}
+
+  /** LOCK in ACCESS SHARE mode. Its transaction's epoch keeps the tables as they are. */
+  record Lock() implements SessionStatement {}
+
+  /** PREPARE, with the text that follows AS. Its columns are null if it returns no rows. */
+  record Prepare(String name, String sql, List<SqlType> parameterTypes, @Nullable List<Column> columns)
+      implements SessionStatement {}
+
+  /** EXECUTE, with the texts of its arguments. */
+  record Execute(String name, List<@Nullable String> arguments) implements SessionStatement {}
 
   /** DEALLOCATE one prepared statement, or with a null name all. */
   record Deallocate(@Nullable String name) implements SessionStatement {}

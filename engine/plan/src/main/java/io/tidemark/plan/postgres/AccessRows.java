@@ -1,5 +1,9 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.rights.Access;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of pg_catalog's tables about roles, schemas and privileges.
  *
- * @param viewer sees only the roles that it is a member of
+ * @param viewer sees only the roles that it is a member of, and the owners of what it sees
  */
 record AccessRows(Catalog catalog, Rights viewer) {
   Stream<Map<String, Object>> schemas() {
@@ -36,6 +40,16 @@ record AccessRows(Catalog catalog, Rights viewer) {
         });
   }
 
+  /** Returns the privileges that a new cluster has on its system schemas. */
+  Stream<Map<String, Object>> initial() {
+    return Access.INITIAL.schemas().entrySet().stream()
+        .filter(each -> QualifiedName.isSystemSchema(each.getKey()))
+        .map(Map.Entry::getValue)
+        .map(schema ->
+            with(Map.of("objoid", schema.oid(), "classoid", ClassEntry.oidOfListing("pg_namespace")),
+                "initprivs", schema.granted(), schema.owner()));
+  }
+
   Stream<Map<String, Object>> usableSchemas() {
     return catalog.access().schemas().entrySet().stream()
         .filter(each ->
@@ -49,8 +63,8 @@ record AccessRows(Catalog catalog, Rights viewer) {
     return with(Map.of(), "datacl", catalog.access().database(), User.BUILT_IN);
   }
 
-  Stream<Map<String, Object>> roles() {
-    return visibleRoles()
+  Stream<Map<String, Object>> roles(List<ClassEntry> entries) {
+    return visibleRoles(entries)
         .map(name -> {
           User user = catalog.roles().find(name);
           boolean isBuiltIn = name.equals(User.BUILT_IN);
@@ -69,11 +83,19 @@ record AccessRows(Catalog catalog, Rights viewer) {
   }
 
   Stream<Map<String, Object>> members() {
-    return visibleRoles()
+    return catalog.roles().names().stream().filter(this::isKnown)
         .flatMap(name -> catalog.user(name).stream())
         .flatMap(user ->
             user.groups().stream()
                 .map(group -> Map.of("roleid", oidOf(group), "member", oidOf(user.name()))));
+  }
+
+  Stream<Map<String, Object>> settings() {
+    return catalog.roles().names().stream()
+        .filter(this::isKnown)
+        .flatMap(name -> catalog.user(name).stream())
+        .filter(user -> user.searchPath() != null)
+        .map(user -> Map.of("setrole", oidOf(user.name()), "setconfig", array(List.of("search_path=" + user.searchPath()))));
   }
 
   Stream<Map<String, Object>> defaults() {
@@ -131,12 +153,20 @@ record AccessRows(Catalog catalog, Rights viewer) {
     return whole;
   }
 
-  private Stream<String> visibleRoles() {
-    return catalog.roles().names().stream()
-        .filter(name ->
+  private Stream<String> visibleRoles(List<ClassEntry> entries) {
+    Set<String> owners = new HashSet<>();
+    catalog.access().schemas().values().forEach(schema -> owners.add(schema.owner()));
+    catalog.access().defaults().forEach(rule -> owners.add(rule.owner()));
+    ClassEntry.functionsOf(catalog).values().forEach(each -> owners.add(each.header().owner().name()));
+    entries.forEach(entry -> owners.add(entry.owner().name()));
+    return catalog.roles().names().stream().filter(name -> owners.contains(name) || isKnown(name));
+  }
+
+  private boolean isKnown(String name) {
+    return
             viewer.has(BuiltInRole.PG_READ_ALL_DATA)
                 || catalog.user(name).isEmpty()
-                || viewer.isMemberOf(name));
+                || viewer.isMemberOf(name);
   }
 
   private int oidOf(String role) {
@@ -149,10 +179,14 @@ record AccessRows(Catalog catalog, Rights viewer) {
     if (acl != null) {
       whole.put(
           column,
-          acl.shown(owner).stream()
-              .map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
-              .collect(Collectors.joining(",", "{", "}")));
+          array(acl.shown(owner)));
     }
     return whole;
+  }
+
+  private static String array(List<String> items) {
+    return items.stream()
+              .map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+              .collect(Collectors.joining(",", "{", "}"));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
@@ -39,6 +40,8 @@ public final class CatalogRows {
               Stream.of(WireType.values()).map(CatalogRows::receiverOf))
           .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
+  private static final int INTERNAL = 12;
+  private static final int SQL = 14;
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
@@ -118,10 +121,28 @@ public final class CatalogRows {
         // Every user may call them, and so sees them.
         ClassEntry.functionsOf(catalog).forEach(this::addFunction);
       }
+      case "pg_language" -> {
+        add(Map.of("oid", INTERNAL, "lanname", "internal", "lanpltrusted", false));
+        add(Map.of("oid", SQL, "lanname", "sql", "lanpltrusted", true));
+      }
+      case "pg_foreign_data_wrapper" ->
+          sources.stream().limit(1).forEach(_ -> add(Map.of("oid", ClassEntry.FIRST_OID, "fdwname", "tidemark")));
       case "pg_foreign_server" ->
-          sources.forEach(source -> add(Map.of("oid", source.oid(), "srvname", connector(source))));
-      case "pg_foreign_table" ->
-          sources.forEach(source -> add(Map.of("ftrelid", source.oid(), "ftserver", source.oid())));
+          servers(sources).forEach((name, oid) -> add(Map.of("oid", oid, "srvname", name, "srvfdw", ClassEntry.FIRST_OID)));
+      case "pg_foreign_table" -> {
+        Map<String, Integer> servers = servers(sources);
+        sources.forEach(source -> add(Map.of("ftrelid", source.oid(), "ftserver", servers.getOrDefault(connector(source), 0))));
+      }
+      case "pg_attrdef" -> entries.forEach(this::addDefaults);
+      case "pg_depend" -> DependencyRows.of(catalog, entries).forEach(this::add);
+      case "pg_rewrite" ->
+          entries.stream()
+              .filter(DependencyRows::hasRule)
+              .forEach(view -> add(Map.of("oid", view.oid(), "ev_class", view.oid())));
+      case "pg_extension" ->
+          add(Map.of("oid", DependencyRows.EXTENSION_OID, "extname", QualifiedName.TIDEMARK, "extversion", "1.0",
+              "extnamespace", catalog.access().schema(QualifiedName.TIDEMARK).oid()));
+      case "pg_init_privs" -> access.initial().forEach(this::add);
       case "pg_am" -> {
         add(Map.of("oid", HEAP, "amname", "heap", "amtype", "t"));
         add(Map.of("oid", BTREE, "amname", "btree", "amtype", "i"));
@@ -143,7 +164,8 @@ public final class CatalogRows {
                           each.column(),
                           "description",
                           each.text())));
-      case "pg_roles" -> access.roles().forEach(this::add);
+      case "pg_roles" -> access.roles(entries).forEach(this::add);
+      case "pg_db_role_setting" -> access.settings().forEach(this::add);
       case "pg_auth_members" -> access.members().forEach(this::add);
       case "pg_default_acl" -> access.defaults().forEach(this::add);
       case "pg_grant" ->
@@ -175,7 +197,19 @@ public final class CatalogRows {
             "prorettype",
             WireType.oidOf(function.result()),
             "proargtypes",
-            types));
+            types,
+            "pronargs", function.columns().size(), "prolang", SQL));
+  }
+
+  /** Each connector counts as a server, with the id of its first source. */
+  private static Map<String, Integer> servers(List<ClassEntry> sources) {
+    return sources.stream()
+        .collect(Collectors.toMap(CatalogRows::connector, ClassEntry::oid, Math::min, TreeMap::new));
+  }
+
+  private void addDefaults(ClassEntry entry) {
+    entry.defaults().forEach((column, text) ->
+        add(Map.of("oid", ClassEntry.FIRST_OID + vectors[0].size, "adrelid", entry.oid(), "adnum", column + 1, "adbin", text)));
   }
 
   private static String connector(ClassEntry source) {
@@ -211,6 +245,7 @@ public final class CatalogRows {
 
   private void addAttributes(ClassEntry entry) {
     List<Column> columns = entry.columns();
+    Set<Integer> defaulted = entry.defaults().keySet();
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
       add(
@@ -223,6 +258,7 @@ public final class CatalogRows {
               "attndims", type.element() == null ? 0 : 1,
               "atttypmod", WireType.modifierOf(type),
               "attnotnull", entry.isNotNull(i),
+              "atthasdef", defaulted.contains(i),
               "attcollation", collation(type)));
     }
   }

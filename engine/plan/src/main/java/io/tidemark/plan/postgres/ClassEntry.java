@@ -1,5 +1,10 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.types.TypeNames;
+import io.tidemark.types.SqlType;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -22,7 +27,7 @@ import java.util.stream.Stream;
 public record ClassEntry(
     int oid, String name, Principal owner, char kind, Relation table, List<SortKey> key) {
 
-  private static final int FIRST_OID = 16384;
+  static final int FIRST_OID = 16384;
 
   /** A relation, the index of its primary key, and that constraint. */
   private static final int OIDS_PER_RELATION = 3;
@@ -83,7 +88,14 @@ public record ClassEntry(
   }
 
   static int oidOf(Relation relation) {
-    return FIRST_OID + OIDS_PER_RELATION * relation.id().value();
+    return CatalogSchema.fixedOidOf(relation)
+        .orElse(FIRST_OID + OIDS_PER_RELATION * relation.id().value());
+  }
+
+  /** Returns the id of one of pg_catalog's tables. */
+  static int oidOfListing(String name) {
+    return oidOf(
+        CatalogSchema.find(new QualifiedName(QualifiedName.PG_CATALOG, name)).orElseThrow());
   }
 
   public String schema() {
@@ -95,7 +107,7 @@ public record ClassEntry(
   }
 
   public boolean isPrimaryKey() {
-    return oid == tableOid() + 1;
+    return isIndex() && oid == tableOid() + 1;
   }
 
   public int constraintOid() {
@@ -105,7 +117,35 @@ public record ClassEntry(
   public List<Column> columns() {
     return isIndex()
         ? key.stream().map(part -> table.columns().get(part.column())).toList()
-        : table.columns();
+        : table.columns().subList(0, table.columns().size() - (CatalogSchema.fixedOidOf(table).isPresent() ? 1 : 0));
+  }
+
+  /** Returns the expressions of the defaults, by their columns' positions. */
+  Map<Integer, String> defaults() {
+    Map<Integer, String> texts = new TreeMap<>();
+    if (kind == 'r' || kind == 'f') {
+      table.defaults().stream()
+          .filter(each -> !(each.value() instanceof Expr.Literal constant && constant.text() == null))
+          .forEach(each -> texts.put(each.column(), textOf(each)));
+    }
+    return texts;
+  }
+
+  private static String textOf(ColumnDefault given) {
+    if (!(given.value() instanceof Expr.Literal(String text, SqlType type)) || text == null) {
+      // A dump with these words fails to load, where no default would go unnoticed.
+      return given.computation().orElse("what an earlier release has stored");
+    }
+    return switch (type.kind()) {
+      case BOOLEAN -> String.valueOf(text.startsWith("t"));
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
+          text.matches("\\d+(\\.\\d+)?") ? text : cast(text, type);
+      default -> cast(text, type);
+    };
+  }
+
+  private static String cast(String text, SqlType type) {
+    return "'%s'::%s".formatted(text.replace("'", "''"), type.isPadded() ? "bpchar" : TypeNames.of(type));
   }
 
   int tableOid() {

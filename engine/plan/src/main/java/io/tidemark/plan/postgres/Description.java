@@ -42,7 +42,6 @@ public record Description(int oid, String listing, int column, String text) {
   }
 
   int listingOid() {
-    return ClassEntry.oidOf(
-        CatalogSchema.find(new QualifiedName(QualifiedName.PG_CATALOG, listing)).orElseThrow());
+    return ClassEntry.oidOfListing(listing);
   }
 }

@@ -104,7 +104,7 @@ public record Acl(Map<String, String> letters) {
         .toList();
   }
 
-  private static String quoted(String role) {
+  public static String quoted(String role) {
     return role.matches("\\w*") ? role : '"' + role.replace("\"", "\"\"") + '"';
   }
 }

@@ -7,7 +7,11 @@ tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
 
 script: statement? (';' statement?)* EOF;
 
-statement: query | definition | write | copy | session | explain | subscribe | showCreate | declare;
+statement: query | definition | write | copy | session | explain | subscribe | showCreate | declare
+  | lock | prepare;
+
+lock: 'lock' 'table'? 'only'? qualifiedName (',' 'only'? qualifiedName)* 'in' 'access' 'share' 'mode' 'nowait'?;
+prepare: 'prepare' name ('(' type (',' type)* ')')? 'as' (query | write);
 
 declare: 'declare' name 'insensitive'? ('no' 'scroll')? 'cursor' ((hold='with' | 'without') 'hold')? 'for' query;
 
@@ -193,6 +197,7 @@ session
   | 'reset' (variable | timeZone | all='all')                                 # reset
   | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
+  | 'execute' name ('(' argument (',' argument)* ')')?                        # execute
   | 'discard' 'all'                                                           # discard
   | ('savepoint' | release='release' 'savepoint'?) name                       # savepoint
   | ('fetch' | move='move') ('next' | 'forward'? (NUMBER | all='all')?) ('from' | 'in')? name # fetch
@@ -200,6 +205,7 @@ session
   | 'unlisten' '*'                                                            # unlisten
   ;
 
+argument: STRING | '-'? NUMBER | 'true' | 'false' | absent='null';
 transactionWord: 'work' | 'transaction';
 transactionModes: transactionMode (','? transactionMode)*;
 
@@ -267,7 +273,7 @@ joinKind: side='inner' | side=('left' | 'right' | 'full') 'outer'?;
 
 // ASOF is not reserved, so a word is an alias only if it can be nothing else.
 fromPrimary
-  : qualifiedName alias??                                                     # namedTable
+  : 'only'? qualifiedName alias??                                             # namedTable
   | lateral='lateral'? '(' query ')' alias??                                  # derivedTable
   | '(' from ')' alias??                                                      # nestedJoin
   | 'lateral'? functionName '(' expressions? ')' ('with' ordinality='ordinality')?
@@ -409,6 +415,7 @@ bareLabel
   | 'cube' | 'grouping' | 'rollup' | 'sets'
   | 'owned' | 'owner' | 'reassign' | 'schemas'
   | 'comment' | 'cursor' | 'declare' | 'forward' | 'hold' | 'insensitive' | 'move' | 'scroll'
+  | 'access' | 'execute' | 'lock' | 'mode' | 'nowait' | 'share'
   ;
 
 reserved

@@ -9,6 +9,8 @@ import static io.tidemark.sql.bind.Terms.text;
 import static io.tidemark.sql.bind.Terms.texts;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
@@ -47,13 +49,14 @@ public final class CatalogTerms {
   private final Supplier<Descriptions> descriptions;
   private final Supplier<Boolean> namesCatalog;
   private final Set<Expr> nameColumns = new HashSet<>();
+  private final Set<Expr> systemColumns = new HashSet<>();
   private boolean readsCatalog;
 
   public CatalogTerms(Binding binding, Catalog catalog, ParserRuleContext statement) {
     this.binding = binding;
     this.statement = statement;
     descriptions = Suppliers.memoize(() -> new Descriptions(catalog, binding.outlook().path()));
-    namesCatalog = Suppliers.memoize(this::namesCatalog);
+    namesCatalog = Suppliers.memoize(() -> names(name -> CatalogSchema.find(name).isPresent()));
   }
 
   /** Finds a relation of the catalog for the statement to read. */
@@ -71,7 +74,26 @@ public final class CatalogTerms {
           nameColumns.add(columns.get(i));
         }
       }
+      CatalogSchema.fixedOidOf(relation).ifPresent(_ -> systemColumns.add(columns.getLast()));
     }
+  }
+
+  /** Returns the columns that {@code *} stands for. */
+  public List<OutputColumn> ordinary(List<OutputColumn> columns) {
+    return columns.stream().filter(column -> !systemColumns.contains(column.value())).toList();
+  }
+
+  /** Binds a subscript of a name, which gives one character and starts at 0. */
+  public Optional<Expr> character(Expr value, Expr index) {
+    Typing typing = binding.typing();
+    return Optional.of(value)
+        .filter(nameColumns::contains)
+        .map(name -> typing.call("substr", name, typing.call("+", index, integer(1)), integer(1)));
+  }
+
+  /** Returns how many steps lead to the end of the longest chain that the statement can follow. */
+  public int longestChain() {
+    return names(name -> name.name().equals("pg_depend")) ? Math.max(1, descriptions.get().longestChain() - 1) : 1;
   }
 
   /** Returns the type of an array that collects a value. */
@@ -84,11 +106,11 @@ public final class CatalogTerms {
     return !binding.definesView() && (readsCatalog || namesCatalog.get());
   }
 
-  private boolean namesCatalog() {
+  private boolean names(Predicate<QualifiedName> wanted) {
     return Trees.getDescendants(statement).stream()
         .anyMatch(node ->
             node instanceof NamedTableContext table
-                && CatalogSchema.find(Names.relation(table.qualifiedName())).isPresent());
+                && wanted.test(Names.relation(table.qualifiedName())));
   }
 
   /** Returns the type, if it is one that only casts may name. */
@@ -282,7 +304,15 @@ public final class CatalogTerms {
           Exprs.not(Exprs.isNotNull(lookUp(id(first), descriptions.get().hiddenFunctions())));
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
       case "pg_get_function_result" -> lookUp(id(first), descriptions.get().results());
-      case "pg_get_function_arguments" -> lookUp(id(first), descriptions.get().parameters());
+      case "pg_get_function_sqlbody" -> lookUp(id(first), descriptions.get().bodies());
+      // The catalog holds expressions as their texts.
+      case "pg_get_expr" -> typing.cast(first, SqlType.TEXT);
+      case "acldefault" -> defaultPrivileges(typing.settle(first), id(arguments.getLast()));
+      // A command that runs for each row is refused only if there is one.
+      case "set_config" -> nameColumns.contains(first)
+          ? Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, text("a call of set_config() for each row is not supported")), SqlType.TEXT)
+          : null;
+      case "pg_get_function_arguments", "pg_get_function_identity_arguments" -> lookUp(id(first), descriptions.get().parameters());
       case "obj_description", "col_description" -> {
         Expr key = Terms.cast(id(first), SqlType.TEXT);
         for (Expr part : arguments.subList(1, arguments.size())) {
@@ -292,15 +322,27 @@ public final class CatalogTerms {
         }
         yield lookUp(key, descriptions.get().comments());
       }
-      // There are no defaults, sequences or rules to describe, nor comments on roles.
+      // There are no sequences, triggers or rules of users to describe, nor comments on roles.
       case "shobj_description",
-          "pg_get_expr",
+          "pg_get_triggerdef",
           "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns",
           "pg_get_ruledef" ->
           Exprs.nullOf(SqlType.TEXT);
       default -> null;
     };
+  }
+
+  private Expr defaultPrivileges(Expr kind, Expr owner) {
+    Expr role = lookUp(owner, descriptions.get().rolesInLists());
+    Expr grantor = call("||", text("/"), role);
+    Expr everybody = lookUp(kind, ImmutableMap.of("f", "=X", "l", "=U", "T", "=U", "d", "=Tc"));
+    Expr own =
+        lookUp(kind, ImmutableMap.of("r", "=arwdDxt", "n", "=UC", "f", "=X", "l", "=U", "T", "=U", "d", "=CTc", "F", "=U", "S", "=U"));
+    return call(
+        "array_remove",
+        call("array", call("||", everybody, grantor), call("||", call("||", role, own), grantor)),
+        Exprs.nullOf(SqlType.TEXT));
   }
 
   private Expr id(Expr value) {

@@ -1,5 +1,9 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.rights.Acl;
+import io.tidemark.types.RelationId;
+import java.util.stream.IntStream;
+import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
@@ -114,7 +118,7 @@ public final class Descriptions {
     return entries.stream().collect(Collectors.toMap(ClassEntry::oid, this::isVisible));
   }
 
-  /** Returns the query of each view, as it was written. */
+  /** Returns the query of each view, as it must be written under the path. */
   Map<Integer, String> queries() {
     Map<Integer, String> queries = new LinkedHashMap<>();
     for (ClassEntry entry : entries) {
@@ -123,7 +127,12 @@ public final class Descriptions {
           && !entry.schema().equals("tidemark")) {
         String sql = view.definition().sql();
         DefinitionContext create = ScriptParser.parse(sql).getFirst().definition();
-        String query = ScriptParser.sourceOf(create.getChild(QueryContext.class, 0), sql);
+        String query =
+            new CurrentText(catalog, path, view.definition()).of(create.getChild(QueryContext.class, 0), sql);
+        NameListContext names = create.getRuleContext(NameListContext.class, 0);
+        if (names != null) {
+          query = "SELECT * FROM (%s) AS %s %s".formatted(query, quoted(entry.name()), ScriptParser.sourceOf(names, sql));
+        }
         boolean closes = create instanceof CreateViewContext stored && stored.emit != null;
         queries.put(entry.oid(), query + (closes ? " EMIT ON WINDOW CLOSE;" : ";"));
       }
@@ -162,6 +171,39 @@ public final class Descriptions {
       }
     }
     return texts;
+  }
+
+  /** Returns each function's body as a RETURN clause, which includes what STRICT does. */
+  Map<Integer, String> bodies() {
+    return Maps.transformValues(functions, function -> {
+      FunctionText body = FunctionText.of(function);
+      String value = new CurrentText(catalog, path, function.definition()).of(body.expression(), body.source(function));
+      String given = IntStream.rangeClosed(1, body.strict() ? function.columns().size() : 0)
+          .mapToObj(i -> "$" + i + " IS NOT NULL").collect(Collectors.joining(" AND "));
+      return "RETURN " + (given.isEmpty() ? value : "CASE WHEN %s THEN %s END".formatted(given, value));
+    });
+  }
+
+  /** Returns the most views that lie one above the other. */
+  int longestChain() {
+    Map<RelationId, Integer> heights = new HashMap<>();
+    return entries.stream().mapToInt(entry -> height(entry.table(), heights)).max().orElse(0);
+  }
+
+  private int height(Relation relation, Map<RelationId, Integer> known) {
+    Integer height = known.get(relation.id());
+    if (height == null) {
+      height = relation.dependencies().stream()
+          .flatMap(id -> catalog.find(id).stream())
+          .mapToInt(input -> 1 + height(input, known)).max().orElse(0);
+      known.put(relation.id(), height);
+    }
+    return height;
+  }
+
+  /** Returns each role's name as a list of privileges has it. */
+  Map<Integer, String> rolesInLists() {
+    return Maps.transformValues(roles(), Acl::quoted);
   }
 
   Map<Integer, String> results() {

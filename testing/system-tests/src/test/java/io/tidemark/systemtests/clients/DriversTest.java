@@ -30,9 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each supported client against a real cluster. Where it can be, PostgreSQL is the judge. */
 class DriversTest {
-  /** Where {@code bin/tidemark test} installs Python and the drivers. */
-  private static final Path DRIVERS =
-      Path.of(System.getProperty("user.home"), ".cache/tidemark/drivers");
+  private static final Path DRIVERS = PostgresTools.INSTALLED.resolve("drivers");
 
   private static LocalCluster cluster;
   private static PostgresServer postgres;

@@ -1,11 +1,15 @@
 package io.tidemark.systemtests.clients;
 
+import java.nio.file.Path;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.PostgresServer;
 import java.util.List;
 
 /** Runs psql and pgbench against a port on loopback. */
 final class PostgresTools {
+  /** Where {@code bin/tidemark test} installs other clients. */
+  static final Path INSTALLED = Path.of(System.getProperty("user.home"), ".cache/tidemark");
+
   private PostgresTools() {}
 
   static Commands.Result run(String program, int port, String... arguments) {

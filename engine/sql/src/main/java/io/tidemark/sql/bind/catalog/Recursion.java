@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.catalog;
 
+import io.tidemark.sql.logical.LogicalNodes;
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -26,9 +28,9 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
 /**
- * Binds WITH RECURSIVE in a query of the catalog, by writing its steps out. The only chain there
- * leads from an array type to its element, so one step is enough. If a second finds a row, the
- * query fails.
+ * Binds WITH RECURSIVE in a query of the catalog, by writing its steps out. The chains there lead from an array
+ * type to its element, or from a view to its inputs, so their lengths are known. If a further step
+ * finds a row, the query fails.
  */
 public final class Recursion {
   private final Binding binding;
@@ -51,7 +53,6 @@ public final class Recursion {
         || table.query().getChildCount() > 1
         || !(table.query().setExpression() instanceof SetOperationContext union)
         || !union.operator.getText().equals("union")
-        || union.all == null
         || Trees.getDescendants(union.setExpression(1)).stream()
             .noneMatch(node -> names(node, table))) {
       throw SqlException.unsupported("WITH RECURSIVE");
@@ -67,35 +68,35 @@ public final class Recursion {
 
   private BoundQuery whole(CommonTableContext table, Scope scope) {
     BoundQuery first = step(0, table, scope);
-    BoundQuery second = step(1, table, scope);
+    int steps = binding.catalogTerms().longestChain();
     List<SqlType> types = Exprs.types(first.values());
-    if (second.outputs().size() != types.size()) {
-      throw Errors.syntax("each UNION query must have the same number of columns");
+    List<LogicalNode.Branch> branches = new ArrayList<>();
+    branches.add(new LogicalNode.Branch(first.node(), first.values()));
+    for (int number = 1; number <= steps; number++) {
+      BoundQuery next = step(number, table, scope);
+      if (next.outputs().size() != types.size()) {
+        throw Errors.syntax("each UNION query must have the same number of columns");
+      }
+      branches.add(new LogicalNode.Branch(next.node(),
+          Streams.zip(next.values().stream(), types.stream(), binding.typing()::implicit).toList()));
     }
     ColumnRef count = binding.ids().next(SqlType.BIGINT);
     LogicalNode check =
         new LogicalNode.Filter(
             new LogicalNode.Aggregate(
-                step(2, table, scope).node(),
+                step(steps + 1, table, scope).node(),
                 List.of(),
                 Map.of(count, LogicalNode.Aggregation.COUNT_ROWS)),
             List.of(
                 Terms.call(
                     ">",
-                    Terms.atMost(count, 0, "WITH RECURSIVE of several steps"),
+                    Terms.atMost(count, 0, "WITH RECURSIVE of further steps"),
                     Terms.integer(0))));
     List<ColumnRef> columns = binding.ids().next(types);
-    List<LogicalNode.Branch> branches =
-        List.of(
-            new LogicalNode.Branch(first.node(), first.values()),
-            new LogicalNode.Branch(
-                second.node(),
-                Streams.zip(second.values().stream(), types.stream(), binding.typing()::implicit)
-                    .toList()),
-            new LogicalNode.Branch(check, types.stream().map(Exprs::nullOf).toList()));
-    return new BoundQuery(
+    branches.add(new LogicalNode.Branch(check, types.stream().map(Exprs::nullOf).toList()));
+    return withoutRepeats(new BoundQuery(
         new LogicalNode.Union(branches, columns),
-        OutputColumn.withValues(first.outputs(), columns));
+        OutputColumn.withValues(first.outputs(), columns)), table);
   }
 
   private BoundQuery step(int number, CommonTableContext table, Scope scope) {
@@ -106,6 +107,12 @@ public final class Recursion {
     Integer outer = current.put(table, number - 1);
     BoundQuery rows = terms.apply(union.setExpression(1), scope.with(table)).materialized(binding);
     current.compute(table, (_, _) -> outer);
-    return rows;
+    return withoutRepeats(rows, table);
+  }
+
+  private static BoundQuery withoutRepeats(BoundQuery rows, CommonTableContext table) {
+    return ((SetOperationContext) table.query().setExpression()).all != null
+        ? rows
+        : new BoundQuery(LogicalNodes.distinct(rows.node(), rows.columns()), rows.outputs());
   }
 }

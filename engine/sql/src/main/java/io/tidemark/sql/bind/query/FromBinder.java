@@ -381,9 +381,9 @@ final class FromBinder {
     };
   }
 
-  private static List<String> commonNames(Bound left, Bound right) {
+  private List<String> commonNames(Bound left, Bound right) {
     List<String> rightNames = right.names().columns().stream().map(OutputColumn::name).toList();
-    return left.names().columns().stream()
+    return binding.catalogTerms().ordinary(left.names().columns()).stream()
         .map(OutputColumn::name)
         .filter(rightNames::contains)
         .toList();

@@ -50,11 +50,11 @@ final class TargetList {
             alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
         outputs.add(new OutputColumn(name, value));
       } else if (target.qualifiedName() != null) {
-        outputs.addAll(scope.table(Names.parts(target.qualifiedName())).columns());
+        outputs.addAll(binding.catalogTerms().ordinary(scope.table(Names.parts(target.qualifiedName())).columns()));
       } else if (!hasTables) {
         throw Errors.syntax("SELECT * with no tables specified is not valid");
       } else {
-        outputs.addAll(scope.names().columns());
+        outputs.addAll(binding.catalogTerms().ordinary(scope.names().columns()));
       }
       if (outputs.size() > StatementLimits.COLUMNS) {
         throw StatementLimits.tooLarge(StatementLimits.COLUMNS, "columns");

@@ -170,6 +170,7 @@ public final class ExpressionBinder {
         Expr index = bind(subscript.expression());
         yield new Collecting(binding)
             .firstOf(array, index, clause.aggregates())
+            .or(() -> binding.catalogTerms().character(array, index))
             .orElseGet(() -> Subscripts.subscript(array, index, typing));
       }
       case ArraySubqueryContext array -> new Collecting(binding).array(singleColumn(array.query()));

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.bind.FunctionText;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.kernel.CastContext;
@@ -25,61 +26,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.tree.ParseTree;
 
-/**
- * The one expression that a function in SQL stands for.
- *
- * @param strict whether any NULL argument makes the result NULL
- * @param isQuoted whether it is written as a string, and not after RETURN
- */
-public record FunctionBody(ExpressionContext expression, boolean strict, boolean isQuoted) {
+/** Binds the body of a function in SQL. */
+public record FunctionBody(FunctionText text) {
   public static FunctionBody of(FunctionDefinitionContext definition) {
-    List<FunctionOptionContext> options = definition.functionOption();
-    for (FunctionOptionContext option : options) {
-      if (option.language != null && !Ascii.equalsIgnoreCase(option.language.getText(), "sql")) {
-        throw SqlException.unsupported("a function in " + option.language.getText());
-      }
-    }
-    List<ExpressionContext> bodies = new ArrayList<>();
-    if (definition.expression() != null) {
-      bodies.add(definition.expression());
-    }
-    options.stream()
-        .filter(option -> option.body != null)
-        .forEach(option -> bodies.add(selected(option.body.getText())));
-    if (bodies.size() != 1) {
-      throw Errors.of(SqlState.INVALID_FUNCTION_DEFINITION, "a function needs exactly one body");
-    }
-    return new FunctionBody(
-        bodies.getFirst(),
-        options.stream().anyMatch(option -> option.strict != null),
-        definition.expression() == null);
+    return new FunctionBody(FunctionText.of(definition));
   }
 
   public static FunctionBody of(Relation.SqlFunction function) {
-    return of(
-        ((CreateFunctionContext)
-                ScriptParser.parse(function.definition().sql()).getFirst().definition())
-            .functionDefinition());
+    return new FunctionBody(FunctionText.of(function));
   }
 
-  private static ExpressionContext selected(String text) {
-    List<StatementContext> statements = ScriptParser.parse(text);
-    ParseTree part = statements.size() == 1 ? statements.getFirst() : null;
-    while (part != null && part.getChildCount() == 1) {
-      part = part.getChild(0);
-    }
-    if (part instanceof SelectContext select
-        && select.getChildCount() == 2
-        && select.target().size() == 1
-        && select.target(0).expression() != null) {
-      return select.target(0).expression();
-    }
-    throw notOneExpression();
-  }
-
-  private static SqlException notOneExpression() {
-    return SqlException.unsupported(
-        "a function that is more than one expression without subqueries");
+  /** Returns whether it is written as a string, and not after RETURN. */
+  public boolean isQuoted() {
+    return text.quoted() != null;
   }
 
   /** Returns the result for some arguments, which have the parameters' types. */
@@ -96,9 +55,9 @@ public record FunctionBody(ExpressionContext expression, boolean strict, boolean
                 scope,
                 Clause.FUNCTION,
                 (_, _) -> {
-                  throw notOneExpression();
+                  throw FunctionText.notOneExpression();
                 })
-            .bind(expression);
+            .bind(text.expression());
     if (!Functions.canCast(value.type(), function.result(), CastContext.ASSIGNMENT)) {
       throw Errors.of(
           SqlState.INVALID_FUNCTION_DEFINITION,
@@ -106,7 +65,7 @@ public record FunctionBody(ExpressionContext expression, boolean strict, boolean
           TypeNames.of(function.result()));
     }
     Expr result = binding.typing().cast(value, function.result());
-    return strict && !arguments.isEmpty()
+    return text.strict() && !arguments.isEmpty()
         ? Exprs.when(Exprs.and(Expr.map(arguments, Exprs::isNotNull)), result)
         : result;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import static io.tidemark.sql.bind.CurrentText.full;
+import io.tidemark.sql.bind.CurrentText;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -126,12 +128,8 @@ record CreateStatements(Catalog catalog) {
           ? " DEFAULT " + literal(text)
           : "";
     }
-    if (found.written().isEmpty()
-        && !(found.value() instanceof Expr.Call call && call.function().equals("now"))) {
-      throw SqlException.unsupported(
-          "showing a computed DEFAULT that an earlier release has stored");
-    }
-    return " DEFAULT " + (found.written().isEmpty() ? "now()" : found.written());
+    return " DEFAULT "
+        + found.computation().orElseThrow(() -> SqlException.unsupported("showing a computed DEFAULT that an earlier release has stored"));
   }
 
   private static Stream<String> key(Relation relation, List<Integer> key) {
@@ -165,71 +163,8 @@ record CreateStatements(Catalog catalog) {
         + current(ViewBinder.queryOf(create), view.definition());
   }
 
-  /** Returns a part of a stored text, with today's names of the relations and functions in it. */
   private String current(ParserRuleContext part, Definition definition) {
-    Set<String> common =
-        Trees.findAllRuleNodes(part, SqlParser.RULE_commonTable).stream()
-            .map(table -> ((CommonTableContext) table).name().getText())
-            .collect(Collectors.toSet());
-    StringBuilder text = new StringBuilder();
-    int done = part.getStart().getStartIndex();
-    for (ParseTree node : Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName)) {
-      QualifiedNameContext written = (QualifiedNameContext) node;
-      Optional<String> now =
-          common.contains(written.getText()) ? Optional.empty() : meaningOf(written, definition);
-      if (now.isPresent()) {
-        text.append(definition.sql(), done, written.getStart().getStartIndex()).append(now.get());
-        done = written.getStop().getStopIndex() + 1;
-      }
-    }
-    return text.append(definition.sql(), done, part.getStop().getStopIndex() + 1).toString();
-  }
-
-  /** Returns what must stand in place of a name, if that would not mean the same. */
-  private Optional<String> meaningOf(QualifiedNameContext written, Definition definition) {
-    ParserRuleContext place = written.getParent();
-    boolean calls = place instanceof FunctionNameContext;
-    if (!(calls
-        || place instanceof NamedTableContext
-        || place instanceof TableTermContext
-        || isWindowedTable(written))) {
-      return Optional.empty();
-    }
-    String own = Names.parts(written).getLast();
-    return Names.meanings(written, definition.path()).stream()
-        .flatMap(name ->
-            definition.inputs().stream()
-                .filter(input ->
-                    input.name().schema().equals(name.schema())
-                        && (calls
-                            ? input.name().name().startsWith(own + "(")
-                            : input.name().equals(name))))
-        .findFirst()
-        .flatMap(input -> catalog.find(input.relation()))
-        .filter(now ->
-            now.id().value() >= Catalog.FIRST_USER_ID
-                || !now.qualifiedName().schema().equals(QualifiedName.PG_CATALOG))
-        .map(now -> calls ? now.qualifiedName().sibling(own) : now.qualifiedName())
-        .filter(now -> !now.equals(Names.relation(written)))
-        .map(now ->
-            full(now)
-                + (place instanceof NamedTableContext table
-                        && table.alias() == null
-                        && !now.name().equals(own)
-                    ? " AS " + Identifiers.quoted(own)
-                    : ""));
-  }
-
-  /** Returns whether a name is the whole first argument of {@code tumble} or {@code hop}. */
-  private static boolean isWindowedTable(QualifiedNameContext written) {
-    ParserRuleContext argument = written;
-    while (argument.getParent().getChildCount() == 1) {
-      argument = argument.getParent();
-    }
-    return argument.getParent().getParent() instanceof TableFunctionContext call
-        && call.functionName().getText().matches("tumble|hop")
-        && call.expressions() != null
-        && call.expressions().expression(0).equals(argument);
+    return new CurrentText(catalog, List.of(QualifiedName.PUBLIC), definition).of(part, definition.sql());
   }
 
   private String input(Relation.View view) {
@@ -238,10 +173,6 @@ record CreateStatements(Catalog catalog) {
 
   private static String column(Relation relation, int position) {
     return Identifiers.quoted(relation.columns().get(position).name());
-  }
-
-  private static String full(QualifiedName name) {
-    return Identifiers.quoted(name.schema()) + "." + Identifiers.quoted(name.name());
   }
 
   private static String literal(String text) {

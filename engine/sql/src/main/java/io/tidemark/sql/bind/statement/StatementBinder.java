@@ -1,5 +1,13 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.TypeBinder;
+import io.tidemark.types.CatalogType;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Column;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.sql.grammar.SqlParser.LockContext;
+import io.tidemark.sql.grammar.SqlParser.PrepareContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Returning;
@@ -40,6 +48,9 @@ public final class StatementBinder {
       Parameters parameters,
       Outlook outlook) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
+    if (rule instanceof PrepareContext prepare) {
+      return prepared(prepare, script, catalog, outlook);
+    }
     ParserRuleContext subject =
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, outlook);
@@ -64,6 +75,23 @@ public final class StatementBinder {
         returning);
   }
 
+  /** Checks the statement and finds its types. Each EXECUTE plans it as if it had been sent. */
+  private static BoundStatement prepared(PrepareContext prepare, String script, Catalog catalog, Outlook outlook) {
+    String sql = ScriptParser.sourceOf(prepare.query() != null ? prepare.query() : prepare.write(), script);
+    List<SqlType> declared =
+        prepare.type().stream()
+            .map(type -> type.getText().matches("(pg_catalog\\.)?oid") ? CatalogType.OID.type() : TypeBinder.bind(type))
+            .toList();
+    BoundStatement inner = bind(ScriptParser.parse(sql).getFirst(), sql, catalog, new Parameters(declared), outlook);
+    List<Column> columns =
+        inner.statement() instanceof Statement.Query query
+            ? query.columns()
+            : inner.returning() == null ? null : inner.returning().columns();
+    return new BoundStatement(
+        new SessionStatement.Prepare(prepare.name().getText(), sql, inner.parameterTypes(), columns),
+        List.of(), inner.named(), List.of(), null, null);
+  }
+
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
     return switch (rule) {
       case QueryContext query -> query(query, binding);
@@ -76,6 +104,12 @@ public final class StatementBinder {
       case DeclareContext declare ->
           new Statement.Declare(
               declare.name().getText(), query(declare.query(), binding), declare.hold != null);
+      case LockContext lock -> {
+        lock.qualifiedName().forEach(name -> {
+          var _ = binding.relation(name);
+        });
+        yield new SessionStatement.Lock();
+      }
       case SessionContext session -> SessionBinder.bind(session);
       default -> throw Errors.unknownRule(rule);
     };
