@@ -1,10 +1,10 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
@@ -100,14 +100,21 @@ public final class Executions {
       case SessionStatement.Show show -> new Showing(show.name(), session.variables().current());
       case SessionStatement.Lock _ -> {
         if (alone) {
-          throw new SqlException(SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+          throw new SqlException(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              "LOCK TABLE can only be used in transaction blocks");
         }
         session.transaction().keepForQuery(planning.snapshot());
         yield Execution.done("LOCK TABLE");
       }
       case SessionStatement.Prepare(var name, var sql, var types, var columns) -> {
         session.statements().makeRoomFor(name);
-        session.statements().put(name, new Prepared(session.services().plans().parseAsWritten(sql, types), types, columns));
+        session
+            .statements()
+            .put(
+                name,
+                new Prepared(
+                    session.services().plans().parseAsWritten(sql, types), types, columns));
         yield Execution.done("PREPARE");
       }
       // Planning has put the prepared statement in the place of the first EXECUTE.

@@ -233,7 +233,7 @@ public record Plan(
           !set.name().matches("role|session_authorization") || set.value() == null;
       case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
       case SessionStatement.Deallocate _,
- SessionStatement.Execute _,
+          SessionStatement.Execute _,
           SessionStatement.Close _,
           SessionStatement.DiscardAll _,
           SessionStatement.Nothing _ ->

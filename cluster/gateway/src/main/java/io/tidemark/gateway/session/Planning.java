@@ -133,23 +133,30 @@ public final class Planning implements AutoCloseable {
   /** Returns the statement itself, or the one that it executes. That is null until it is parsed. */
   private @Nullable Template executed(Template template) {
     CompletableFuture<Plan> local = template.localPlan();
-    if (local == null || !(local.resultNow().statement() instanceof SessionStatement.Execute execute)) {
+    if (local == null
+        || !(local.resultNow().statement() instanceof SessionStatement.Execute execute)) {
       return template;
     }
     Prepared prepared = session.statements().get(execute.name());
     if (execute.arguments().size() != prepared.parameterTypes().size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR,
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
           "wrong number of parameters for prepared statement \"%s\"".formatted(execute.name()));
     }
     if (executedText == null) {
-      executedText = session.services().plans().parseAsWritten(prepared.text().sql(), prepared.parameterTypes());
+      executedText =
+          session
+              .services()
+              .plans()
+              .parseAsWritten(prepared.text().sql(), prepared.parameterTypes());
     }
     admit(executedText.statements());
     if (!session.waiter().isReady(executedText.statements())) {
       return null;
     }
     arguments = execute.arguments();
-    return ClientFutures.result(executedText.statements()).stream().findFirst()
+    return ClientFutures.result(executedText.statements()).stream()
+        .findFirst()
         .orElseThrow(() -> SqlException.unsupported("EXECUTE of an empty statement"));
   }
 

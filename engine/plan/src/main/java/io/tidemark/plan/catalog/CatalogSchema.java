@@ -44,7 +44,9 @@ public final class CatalogSchema {
     int id = FIRST_TABLE_ID;
     for (String paragraph : paragraphs("tables.txt")) {
       List<String> words =
-          words("pg_catalog." + FIXED_OID.matcher(paragraph).replaceFirst("$1$3 " + TABLE_OID + ":oid$2"));
+          words(
+              "pg_catalog."
+                  + FIXED_OID.matcher(paragraph).replaceFirst("$1$3 " + TABLE_OID + ":oid$2"));
       add(new Relation.Virtual(new RelationId(id++), headerOf(words), columns(words)));
     }
     id = FIRST_VIEW_ID;
@@ -85,7 +87,9 @@ public final class CatalogSchema {
 
   /** Returns the id that PostgreSQL has fixed for a table, if it has. */
   public static Optional<Integer> fixedOidOf(Relation table) {
-    return find(table.id()).map(own -> DEFAULTS.get(own.name() + "." + TABLE_OID)).map(Integer::valueOf);
+    return find(table.id())
+        .map(own -> DEFAULTS.get(own.name() + "." + TABLE_OID))
+        .map(Integer::valueOf);
   }
 
   private static void add(Relation relation) {

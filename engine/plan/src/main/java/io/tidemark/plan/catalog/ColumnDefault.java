@@ -1,10 +1,10 @@
 package io.tidemark.plan.catalog;
 
-import java.util.Optional;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ public record ColumnDefault(
   /** Returns the text of a value that is no constant, if that is known. */
   public Optional<String> computation() {
     boolean isNow = value instanceof Expr.Call call && call.function().equals("now");
-    return Optional.of(written.isEmpty() && isNow ? "now()" : written).filter(text -> !text.isEmpty());
+    return Optional.of(written.isEmpty() && isNow ? "now()" : written)
+        .filter(text -> !text.isEmpty());
   }
 
   /** Returns the default of one column, for a session in the given zone. */

@@ -1,7 +1,7 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,8 @@ public sealed interface SessionStatement extends Statement {
   record Lock() implements SessionStatement {}
 
   /** PREPARE, with the text that follows AS. Its columns are null if it returns no rows. */
-  record Prepare(String name, String sql, List<SqlType> parameterTypes, @Nullable List<Column> columns)
+  record Prepare(
+      String name, String sql, List<SqlType> parameterTypes, @Nullable List<Column> columns)
       implements SessionStatement {}
 
   /** EXECUTE, with the texts of its arguments. */

@@ -1,12 +1,10 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.rights.Access;
-import java.util.HashSet;
-import java.util.Set;
 import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.DefaultRights;
@@ -14,8 +12,10 @@ import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Schema;
 import io.tidemark.plan.rights.User;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,8 +46,11 @@ record AccessRows(Catalog catalog, Rights viewer) {
         .filter(each -> QualifiedName.isSystemSchema(each.getKey()))
         .map(Map.Entry::getValue)
         .map(schema ->
-            with(Map.of("objoid", schema.oid(), "classoid", ClassEntry.oidOfListing("pg_namespace")),
-                "initprivs", schema.granted(), schema.owner()));
+            with(
+                Map.of("objoid", schema.oid(), "classoid", ClassEntry.oidOfListing("pg_namespace")),
+                "initprivs",
+                schema.granted(),
+                schema.owner()));
   }
 
   Stream<Map<String, Object>> usableSchemas() {
@@ -83,7 +86,8 @@ record AccessRows(Catalog catalog, Rights viewer) {
   }
 
   Stream<Map<String, Object>> members() {
-    return catalog.roles().names().stream().filter(this::isKnown)
+    return catalog.roles().names().stream()
+        .filter(this::isKnown)
         .flatMap(name -> catalog.user(name).stream())
         .flatMap(user ->
             user.groups().stream()
@@ -95,7 +99,12 @@ record AccessRows(Catalog catalog, Rights viewer) {
         .filter(this::isKnown)
         .flatMap(name -> catalog.user(name).stream())
         .filter(user -> user.searchPath() != null)
-        .map(user -> Map.of("setrole", oidOf(user.name()), "setconfig", array(List.of("search_path=" + user.searchPath()))));
+        .map(user ->
+            Map.of(
+                "setrole",
+                oidOf(user.name()),
+                "setconfig",
+                array(List.of("search_path=" + user.searchPath()))));
   }
 
   Stream<Map<String, Object>> defaults() {
@@ -157,16 +166,17 @@ record AccessRows(Catalog catalog, Rights viewer) {
     Set<String> owners = new HashSet<>();
     catalog.access().schemas().values().forEach(schema -> owners.add(schema.owner()));
     catalog.access().defaults().forEach(rule -> owners.add(rule.owner()));
-    ClassEntry.functionsOf(catalog).values().forEach(each -> owners.add(each.header().owner().name()));
+    ClassEntry.functionsOf(catalog)
+        .values()
+        .forEach(each -> owners.add(each.header().owner().name()));
     entries.forEach(entry -> owners.add(entry.owner().name()));
     return catalog.roles().names().stream().filter(name -> owners.contains(name) || isKnown(name));
   }
 
   private boolean isKnown(String name) {
-    return
-            viewer.has(BuiltInRole.PG_READ_ALL_DATA)
-                || catalog.user(name).isEmpty()
-                || viewer.isMemberOf(name);
+    return viewer.has(BuiltInRole.PG_READ_ALL_DATA)
+        || catalog.user(name).isEmpty()
+        || viewer.isMemberOf(name);
   }
 
   private int oidOf(String role) {
@@ -177,16 +187,14 @@ record AccessRows(Catalog catalog, Rights viewer) {
       Map<String, Object> row, String column, @Nullable Acl acl, String owner) {
     Map<String, Object> whole = new HashMap<>(row);
     if (acl != null) {
-      whole.put(
-          column,
-          array(acl.shown(owner)));
+      whole.put(column, array(acl.shown(owner)));
     }
     return whole;
   }
 
   private static String array(List<String> items) {
     return items.stream()
-              .map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
-              .collect(Collectors.joining(",", "{", "}"));
+        .map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+        .collect(Collectors.joining(",", "{", "}"));
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
@@ -126,12 +126,22 @@ public final class CatalogRows {
         add(Map.of("oid", SQL, "lanname", "sql", "lanpltrusted", true));
       }
       case "pg_foreign_data_wrapper" ->
-          sources.stream().limit(1).forEach(_ -> add(Map.of("oid", ClassEntry.FIRST_OID, "fdwname", "tidemark")));
+          sources.stream()
+              .limit(1)
+              .forEach(_ -> add(Map.of("oid", ClassEntry.FIRST_OID, "fdwname", "tidemark")));
       case "pg_foreign_server" ->
-          servers(sources).forEach((name, oid) -> add(Map.of("oid", oid, "srvname", name, "srvfdw", ClassEntry.FIRST_OID)));
+          servers(sources)
+              .forEach((name, oid) ->
+                  add(Map.of("oid", oid, "srvname", name, "srvfdw", ClassEntry.FIRST_OID)));
       case "pg_foreign_table" -> {
         Map<String, Integer> servers = servers(sources);
-        sources.forEach(source -> add(Map.of("ftrelid", source.oid(), "ftserver", servers.getOrDefault(connector(source), 0))));
+        sources.forEach(source ->
+            add(
+                Map.of(
+                    "ftrelid",
+                    source.oid(),
+                    "ftserver",
+                    servers.getOrDefault(connector(source), 0))));
       }
       case "pg_attrdef" -> entries.forEach(this::addDefaults);
       case "pg_depend" -> DependencyRows.of(catalog, entries).forEach(this::add);
@@ -140,8 +150,16 @@ public final class CatalogRows {
               .filter(DependencyRows::hasRule)
               .forEach(view -> add(Map.of("oid", view.oid(), "ev_class", view.oid())));
       case "pg_extension" ->
-          add(Map.of("oid", DependencyRows.EXTENSION_OID, "extname", QualifiedName.TIDEMARK, "extversion", "1.0",
-              "extnamespace", catalog.access().schema(QualifiedName.TIDEMARK).oid()));
+          add(
+              Map.of(
+                  "oid",
+                  DependencyRows.EXTENSION_OID,
+                  "extname",
+                  QualifiedName.TIDEMARK,
+                  "extversion",
+                  "1.0",
+                  "extnamespace",
+                  catalog.access().schema(QualifiedName.TIDEMARK).oid()));
       case "pg_init_privs" -> access.initial().forEach(this::add);
       case "pg_am" -> {
         add(Map.of("oid", HEAP, "amname", "heap", "amtype", "t"));
@@ -198,18 +216,33 @@ public final class CatalogRows {
             WireType.oidOf(function.result()),
             "proargtypes",
             types,
-            "pronargs", function.columns().size(), "prolang", SQL));
+            "pronargs",
+            function.columns().size(),
+            "prolang",
+            SQL));
   }
 
   /** Each connector counts as a server, with the id of its first source. */
   private static Map<String, Integer> servers(List<ClassEntry> sources) {
     return sources.stream()
-        .collect(Collectors.toMap(CatalogRows::connector, ClassEntry::oid, Math::min, TreeMap::new));
+        .collect(
+            Collectors.toMap(CatalogRows::connector, ClassEntry::oid, Math::min, TreeMap::new));
   }
 
   private void addDefaults(ClassEntry entry) {
-    entry.defaults().forEach((column, text) ->
-        add(Map.of("oid", ClassEntry.FIRST_OID + vectors[0].size, "adrelid", entry.oid(), "adnum", column + 1, "adbin", text)));
+    entry
+        .defaults()
+        .forEach((column, text) ->
+            add(
+                Map.of(
+                    "oid",
+                    ClassEntry.FIRST_OID + vectors[0].size,
+                    "adrelid",
+                    entry.oid(),
+                    "adnum",
+                    column + 1,
+                    "adbin",
+                    text)));
   }
 
   private static String connector(ClassEntry source) {

@@ -1,18 +1,18 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.types.TypeNames;
-import io.tidemark.types.SqlType;
-import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -117,7 +117,10 @@ public record ClassEntry(
   public List<Column> columns() {
     return isIndex()
         ? key.stream().map(part -> table.columns().get(part.column())).toList()
-        : table.columns().subList(0, table.columns().size() - (CatalogSchema.fixedOidOf(table).isPresent() ? 1 : 0));
+        : table
+            .columns()
+            .subList(
+                0, table.columns().size() - (CatalogSchema.fixedOidOf(table).isPresent() ? 1 : 0));
   }
 
   /** Returns the expressions of the defaults, by their columns' positions. */
@@ -125,7 +128,8 @@ public record ClassEntry(
     Map<Integer, String> texts = new TreeMap<>();
     if (kind == 'r' || kind == 'f') {
       table.defaults().stream()
-          .filter(each -> !(each.value() instanceof Expr.Literal constant && constant.text() == null))
+          .filter(
+              each -> !(each.value() instanceof Expr.Literal constant && constant.text() == null))
           .forEach(each -> texts.put(each.column(), textOf(each)));
     }
     return texts;
@@ -145,7 +149,8 @@ public record ClassEntry(
   }
 
   private static String cast(String text, SqlType type) {
-    return "'%s'::%s".formatted(text.replace("'", "''"), type.isPadded() ? "bpchar" : TypeNames.of(type));
+    return "'%s'::%s"
+        .formatted(text.replace("'", "''"), type.isPadded() ? "bpchar" : TypeNames.of(type));
   }
 
   int tableOid() {

@@ -98,12 +98,19 @@ final class DependencyRows {
   private void add(Address dependent, char kind, Address needed) {
     rows.add(
         Map.of(
-            "classid", ClassEntry.oidOfListing(dependent.listing),
-            "objid", dependent.oid,
-            "objsubid", 0,
-            "refclassid", ClassEntry.oidOfListing(needed.listing),
-            "refobjid", needed.oid,
-            "refobjsubid", 0,
-            "deptype", kind));
+            "classid",
+            ClassEntry.oidOfListing(dependent.listing),
+            "objid",
+            dependent.oid,
+            "objsubid",
+            0,
+            "refclassid",
+            ClassEntry.oidOfListing(needed.listing),
+            "refobjid",
+            needed.oid,
+            "refobjsubid",
+            0,
+            "deptype",
+            kind));
   }
 }

@@ -1,8 +1,6 @@
 package io.tidemark.plan.postgres;
 
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.CatalogSchema;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import java.util.ArrayList;

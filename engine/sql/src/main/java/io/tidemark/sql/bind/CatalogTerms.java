@@ -9,9 +9,8 @@ import static io.tidemark.sql.bind.Terms.text;
 import static io.tidemark.sql.bind.Terms.texts;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.function.Predicate;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -93,7 +93,9 @@ public final class CatalogTerms {
 
   /** Returns how many steps lead to the end of the longest chain that the statement can follow. */
   public int longestChain() {
-    return names(name -> name.name().equals("pg_depend")) ? Math.max(1, descriptions.get().longestChain() - 1) : 1;
+    return names(name -> name.name().equals("pg_depend"))
+        ? Math.max(1, descriptions.get().longestChain() - 1)
+        : 1;
   }
 
   /** Returns the type of an array that collects a value. */
@@ -309,10 +311,16 @@ public final class CatalogTerms {
       case "pg_get_expr" -> typing.cast(first, SqlType.TEXT);
       case "acldefault" -> defaultPrivileges(typing.settle(first), id(arguments.getLast()));
       // A command that runs for each row is refused only if there is one.
-      case "set_config" -> nameColumns.contains(first)
-          ? Terms.cast(failure(SqlState.FEATURE_NOT_SUPPORTED, text("a call of set_config() for each row is not supported")), SqlType.TEXT)
-          : null;
-      case "pg_get_function_arguments", "pg_get_function_identity_arguments" -> lookUp(id(first), descriptions.get().parameters());
+      case "set_config" ->
+          nameColumns.contains(first)
+              ? Terms.cast(
+                  failure(
+                      SqlState.FEATURE_NOT_SUPPORTED,
+                      text("a call of set_config() for each row is not supported")),
+                  SqlType.TEXT)
+              : null;
+      case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
+          lookUp(id(first), descriptions.get().parameters());
       case "obj_description", "col_description" -> {
         Expr key = Terms.cast(id(first), SqlType.TEXT);
         for (Expr part : arguments.subList(1, arguments.size())) {
@@ -338,7 +346,25 @@ public final class CatalogTerms {
     Expr grantor = call("||", text("/"), role);
     Expr everybody = lookUp(kind, ImmutableMap.of("f", "=X", "l", "=U", "T", "=U", "d", "=Tc"));
     Expr own =
-        lookUp(kind, ImmutableMap.of("r", "=arwdDxt", "n", "=UC", "f", "=X", "l", "=U", "T", "=U", "d", "=CTc", "F", "=U", "S", "=U"));
+        lookUp(
+            kind,
+            ImmutableMap.of(
+                "r",
+                "=arwdDxt",
+                "n",
+                "=UC",
+                "f",
+                "=X",
+                "l",
+                "=U",
+                "T",
+                "=U",
+                "d",
+                "=CTc",
+                "F",
+                "=U",
+                "S",
+                "=U"));
     return call(
         "array_remove",
         call("array", call("||", everybody, grantor), call("||", call("||", role, own), grantor)),

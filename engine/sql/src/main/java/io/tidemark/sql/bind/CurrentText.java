@@ -1,47 +1,27 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.SortKey;
-import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Definition;
-import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SecretOptions;
-import io.tidemark.plan.catalog.ViewOptions;
-import io.tidemark.plan.catalog.ViewPurpose;
-import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
-import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
-import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
-import io.tidemark.sql.grammar.SqlParser.NameListContext;
+import io.tidemark.sql.grammar.SqlParser.JoinContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.TableTermContext;
-import io.tidemark.sql.syntax.ScriptParser;
-import io.tidemark.types.InvariantViolation;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.TypeNames;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.types.Column;
 import io.tidemark.types.text.Identifiers;
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
-import io.tidemark.sql.grammar.SqlParser.JoinContext;
-import io.tidemark.sql.grammar.SqlParser.TargetContext;
-import io.tidemark.types.Column;
 
 /** Writes parts of a stored text so that they mean today, under some path, what they meant then. */
 public record CurrentText(Catalog catalog, List<String> path, Definition definition) {
@@ -111,8 +91,11 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
             ? " AS " + Identifiers.quoted(own)
             : "";
     List<String> present = relation.columns().stream().map(Column::name).toList();
-    List<String> seen = input.columns().stream().map(Column::name).filter(present::contains).toList();
-    if (takesAllColumns && written.getParent() instanceof NamedTableContext && !seen.equals(present)) {
+    List<String> seen =
+        input.columns().stream().map(Column::name).filter(present::contains).toList();
+    if (takesAllColumns
+        && written.getParent() instanceof NamedTableContext
+        && !seen.equals(present)) {
       String list = seen.stream().map(Identifiers::quoted).collect(Collectors.joining(", "));
       return Optional.of("(SELECT %s FROM %s)%s".formatted(list, full(now), alias));
     }
@@ -120,7 +103,9 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
         Names.meanings(written, path).stream()
             .filter(name ->
                 calls
-                    ? catalog.functionsNamed(own).anyMatch(each -> each.qualifiedName().schema().equals(name.schema()))
+                    ? catalog
+                        .functionsNamed(own)
+                        .anyMatch(each -> each.qualifiedName().schema().equals(name.schema()))
                     : catalog.find(name).isPresent())
             .limit(1)
             .anyMatch(now::equals);
@@ -140,5 +125,4 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
         && call.expressions() != null
         && call.expressions().expression(0).equals(argument);
   }
-
 }

@@ -1,9 +1,5 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.rights.Acl;
-import io.tidemark.types.RelationId;
-import java.util.stream.IntStream;
-import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
@@ -13,11 +9,14 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.plan.postgres.Description;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.CatalogType;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.Identifiers;
@@ -27,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the catalog's functions say about one version of the definitions, by object id. */
@@ -128,10 +128,13 @@ public final class Descriptions {
         String sql = view.definition().sql();
         DefinitionContext create = ScriptParser.parse(sql).getFirst().definition();
         String query =
-            new CurrentText(catalog, path, view.definition()).of(create.getChild(QueryContext.class, 0), sql);
+            new CurrentText(catalog, path, view.definition())
+                .of(create.getChild(QueryContext.class, 0), sql);
         NameListContext names = create.getRuleContext(NameListContext.class, 0);
         if (names != null) {
-          query = "SELECT * FROM (%s) AS %s %s".formatted(query, quoted(entry.name()), ScriptParser.sourceOf(names, sql));
+          query =
+              "SELECT * FROM (%s) AS %s %s"
+                  .formatted(query, quoted(entry.name()), ScriptParser.sourceOf(names, sql));
         }
         boolean closes = create instanceof CreateViewContext stored && stored.emit != null;
         queries.put(entry.oid(), query + (closes ? " EMIT ON WINDOW CLOSE;" : ";"));
@@ -175,13 +178,20 @@ public final class Descriptions {
 
   /** Returns each function's body as a RETURN clause, which includes what STRICT does. */
   Map<Integer, String> bodies() {
-    return Maps.transformValues(functions, function -> {
-      FunctionText body = FunctionText.of(function);
-      String value = new CurrentText(catalog, path, function.definition()).of(body.expression(), body.source(function));
-      String given = IntStream.rangeClosed(1, body.strict() ? function.columns().size() : 0)
-          .mapToObj(i -> "$" + i + " IS NOT NULL").collect(Collectors.joining(" AND "));
-      return "RETURN " + (given.isEmpty() ? value : "CASE WHEN %s THEN %s END".formatted(given, value));
-    });
+    return Maps.transformValues(
+        functions,
+        function -> {
+          FunctionText body = FunctionText.of(function);
+          String value =
+              new CurrentText(catalog, path, function.definition())
+                  .of(body.expression(), body.source(function));
+          String given =
+              IntStream.rangeClosed(1, body.strict() ? function.columns().size() : 0)
+                  .mapToObj(i -> "$" + i + " IS NOT NULL")
+                  .collect(Collectors.joining(" AND "));
+          return "RETURN "
+              + (given.isEmpty() ? value : "CASE WHEN %s THEN %s END".formatted(given, value));
+        });
   }
 
   /** Returns the most views that lie one above the other. */
@@ -193,9 +203,12 @@ public final class Descriptions {
   private int height(Relation relation, Map<RelationId, Integer> known) {
     Integer height = known.get(relation.id());
     if (height == null) {
-      height = relation.dependencies().stream()
-          .flatMap(id -> catalog.find(id).stream())
-          .mapToInt(input -> 1 + height(input, known)).max().orElse(0);
+      height =
+          relation.dependencies().stream()
+              .flatMap(id -> catalog.find(id).stream())
+              .mapToInt(input -> 1 + height(input, known))
+              .max()
+              .orElse(0);
       known.put(relation.id(), height);
     }
     return height;

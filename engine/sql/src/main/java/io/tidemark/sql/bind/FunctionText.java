@@ -1,10 +1,6 @@
 package io.tidemark.sql.bind;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
-import io.tidemark.expression.function.Functions;
-import io.tidemark.expression.function.kernel.CastContext;
-import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
@@ -12,14 +8,13 @@ import io.tidemark.sql.grammar.SqlParser.FunctionDefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionOptionContext;
 import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
-import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one expression that a function in SQL stands for.
@@ -30,9 +25,8 @@ import org.antlr.v4.runtime.tree.ParseTree;
 public record FunctionText(ExpressionContext expression, boolean strict, @Nullable String quoted) {
   /** Returns the text that the expression was parsed from. */
   public String source(Relation.SqlFunction function) {
- return quoted == null ? function.definition().sql() : quoted;
-}
-
+    return quoted == null ? function.definition().sql() : quoted;
+  }
 
   public static FunctionText of(FunctionDefinitionContext definition) {
     List<FunctionOptionContext> options = definition.functionOption();
@@ -54,7 +48,11 @@ public record FunctionText(ExpressionContext expression, boolean strict, @Nullab
     return new FunctionText(
         bodies.getFirst(),
         options.stream().anyMatch(option -> option.strict != null),
-        options.stream().filter(option -> option.body != null).map(option -> option.body.getText()).findAny().orElse(null));
+        options.stream()
+            .filter(option -> option.body != null)
+            .map(option -> option.body.getText())
+            .findAny()
+            .orElse(null));
   }
 
   public static FunctionText of(Relation.SqlFunction function) {
@@ -83,5 +81,4 @@ public record FunctionText(ExpressionContext expression, boolean strict, @Nullab
     return SqlException.unsupported(
         "a function that is more than one expression without subqueries");
   }
-
 }

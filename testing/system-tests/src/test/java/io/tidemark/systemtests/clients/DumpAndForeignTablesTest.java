@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** PostgreSQL takes a team's relations over, through the real pg_dump or through postgres_fdw. */
 class DumpAndForeignTablesTest {
-  private static final String ROLES = "CREATE ROLE shop; CREATE USER ann IN ROLE shop; CREATE USER bob";
+  private static final String ROLES =
+      "CREATE ROLE shop; CREATE USER ann IN ROLE shop; CREATE USER bob";
 
   private static LocalCluster cluster;
   private static PostgresServer postgres;
@@ -35,7 +36,8 @@ class DumpAndForeignTablesTest {
     cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
     postgres = PostgresServer.start();
     psql(theirs("postgres"), "-c", "CREATE USER tidemark SUPERUSER");
-    Path team = Path.of(requireNonNull(DumpAndForeignTablesTest.class.getResource("team.sql")).toURI());
+    Path team =
+        Path.of(requireNonNull(DumpAndForeignTablesTest.class.getResource("team.sql")).toURI());
     for (String server : List.of(ours("tidemark"), theirs("postgres"))) {
       psql(server, "-c", ROLES, "-f", team.toString());
     }
@@ -131,7 +133,8 @@ class DumpAndForeignTablesTest {
             "SELECT sold, count(*), max(price) FROM shop.items GROUP BY 1")) {
       assertThat(psql(database, "-c", query)).isEqualTo(psql(theirs("postgres"), "-c", query));
     }
-    assertThat(Commands.run(PostgresServer.program("psql"), "-Xc", "TABLE secret", database).errors())
+    assertThat(
+            Commands.run(PostgresServer.program("psql"), "-Xc", "TABLE secret", database).errors())
         .contains("permission denied");
   }
 
@@ -160,7 +163,13 @@ class DumpAndForeignTablesTest {
     return psql(
         database,
         Stream.concat(
-                Stream.of("\\d shop.*", "\\dp shop.*", "\\dn+ shop", "\\ddp", "\\df shop.*", "\\dtvmi shop.*",
+                Stream.of(
+                    "\\d shop.*",
+                    "\\dp shop.*",
+                    "\\dn+ shop",
+                    "\\ddp",
+                    "\\df shop.*",
+                    "\\dtvmi shop.*",
                     "SELECT description FROM pg_description WHERE objoid >= 16384 ORDER BY 1"),
                 contents)
             .flatMap(command -> Stream.of("-c", command))
@@ -184,7 +193,8 @@ class DumpAndForeignTablesTest {
   private static String psql(String database, String... arguments) {
     return run(
         "psql",
-        Stream.concat(Stream.of("-XqAt", "--set=ON_ERROR_STOP=1", "-d", database), Stream.of(arguments))
+        Stream.concat(
+                Stream.of("-XqAt", "--set=ON_ERROR_STOP=1", "-d", database), Stream.of(arguments))
             .toArray(String[]::new));
   }
 

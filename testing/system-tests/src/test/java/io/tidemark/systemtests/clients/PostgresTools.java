@@ -1,8 +1,8 @@
 package io.tidemark.systemtests.clients;
 
-import java.nio.file.Path;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.PostgresServer;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Runs psql and pgbench against a port on loopback. */

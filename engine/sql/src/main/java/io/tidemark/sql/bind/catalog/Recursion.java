@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.catalog;
 
-import io.tidemark.sql.logical.LogicalNodes;
-import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -17,8 +15,10 @@ import io.tidemark.sql.grammar.SqlParser.SetExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.SetOperationContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +28,9 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
 /**
- * Binds WITH RECURSIVE in a query of the catalog, by writing its steps out. The chains there lead from an array
- * type to its element, or from a view to its inputs, so their lengths are known. If a further step
- * finds a row, the query fails.
+ * Binds WITH RECURSIVE in a query of the catalog, by writing its steps out. The chains there lead
+ * from an array type to its element, or from a view to its inputs, so their lengths are known. If a
+ * further step finds a row, the query fails.
  */
 public final class Recursion {
   private final Binding binding;
@@ -77,8 +77,11 @@ public final class Recursion {
       if (next.outputs().size() != types.size()) {
         throw Errors.syntax("each UNION query must have the same number of columns");
       }
-      branches.add(new LogicalNode.Branch(next.node(),
-          Streams.zip(next.values().stream(), types.stream(), binding.typing()::implicit).toList()));
+      branches.add(
+          new LogicalNode.Branch(
+              next.node(),
+              Streams.zip(next.values().stream(), types.stream(), binding.typing()::implicit)
+                  .toList()));
     }
     ColumnRef count = binding.ids().next(SqlType.BIGINT);
     LogicalNode check =
@@ -94,9 +97,11 @@ public final class Recursion {
                     Terms.integer(0))));
     List<ColumnRef> columns = binding.ids().next(types);
     branches.add(new LogicalNode.Branch(check, types.stream().map(Exprs::nullOf).toList()));
-    return withoutRepeats(new BoundQuery(
-        new LogicalNode.Union(branches, columns),
-        OutputColumn.withValues(first.outputs(), columns)), table);
+    return withoutRepeats(
+        new BoundQuery(
+            new LogicalNode.Union(branches, columns),
+            OutputColumn.withValues(first.outputs(), columns)),
+        table);
   }
 
   private BoundQuery step(int number, CommonTableContext table, Scope scope) {

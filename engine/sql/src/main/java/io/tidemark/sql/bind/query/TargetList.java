@@ -50,7 +50,10 @@ final class TargetList {
             alias != null ? alias.getText() : OutputNames.of(target.expression(), binding);
         outputs.add(new OutputColumn(name, value));
       } else if (target.qualifiedName() != null) {
-        outputs.addAll(binding.catalogTerms().ordinary(scope.table(Names.parts(target.qualifiedName())).columns()));
+        outputs.addAll(
+            binding
+                .catalogTerms()
+                .ordinary(scope.table(Names.parts(target.qualifiedName())).columns()));
       } else if (!hasTables) {
         throw Errors.syntax("SELECT * with no tables specified is not valid");
       } else {

@@ -1,30 +1,21 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.bind.FunctionText;
-import com.google.common.base.Ascii;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.FunctionText;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
-import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
-import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionDefinitionContext;
-import io.tidemark.sql.grammar.SqlParser.FunctionOptionContext;
-import io.tidemark.sql.grammar.SqlParser.SelectContext;
-import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.syntax.ScriptParser;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
-import org.antlr.v4.runtime.tree.ParseTree;
 
 /** Binds the body of a function in SQL. */
 public record FunctionBody(FunctionText text) {

@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
 import static io.tidemark.sql.bind.CurrentText.full;
-import io.tidemark.sql.bind.CurrentText;
+
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -15,18 +15,11 @@ import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.sql.bind.CurrentText;
 import io.tidemark.sql.bind.Descriptions;
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.grammar.SqlParser;
-import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
-import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
-import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
-import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
-import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
-import io.tidemark.sql.grammar.SqlParser.TableTermContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
@@ -36,13 +29,10 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.tree.ParseTree;
-import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * Writes the statement that would create a relation as it is now, in a session whose path is the
@@ -129,7 +119,11 @@ record CreateStatements(Catalog catalog) {
           : "";
     }
     return " DEFAULT "
-        + found.computation().orElseThrow(() -> SqlException.unsupported("showing a computed DEFAULT that an earlier release has stored"));
+        + found
+            .computation()
+            .orElseThrow(() ->
+                SqlException.unsupported(
+                    "showing a computed DEFAULT that an earlier release has stored"));
   }
 
   private static Stream<String> key(Relation relation, List<Integer> key) {
@@ -164,7 +158,8 @@ record CreateStatements(Catalog catalog) {
   }
 
   private String current(ParserRuleContext part, Definition definition) {
-    return new CurrentText(catalog, List.of(QualifiedName.PUBLIC), definition).of(part, definition.sql());
+    return new CurrentText(catalog, List.of(QualifiedName.PUBLIC), definition)
+        .of(part, definition.sql());
   }
 
   private String input(Relation.View view) {

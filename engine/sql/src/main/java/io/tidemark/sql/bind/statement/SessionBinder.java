@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.ExecuteContext;
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
@@ -15,6 +13,7 @@ import io.tidemark.sql.grammar.SqlParser.CloseContext;
 import io.tidemark.sql.grammar.SqlParser.CommitContext;
 import io.tidemark.sql.grammar.SqlParser.DeallocateContext;
 import io.tidemark.sql.grammar.SqlParser.DiscardContext;
+import io.tidemark.sql.grammar.SqlParser.ExecuteContext;
 import io.tidemark.sql.grammar.SqlParser.FetchContext;
 import io.tidemark.sql.grammar.SqlParser.OptionValueContext;
 import io.tidemark.sql.grammar.SqlParser.ResetContext;
@@ -37,6 +36,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Identifiers;
 import io.tidemark.types.text.TextFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

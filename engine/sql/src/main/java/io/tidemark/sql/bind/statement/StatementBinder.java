@@ -1,16 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.TypeBinder;
-import io.tidemark.types.CatalogType;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.Column;
-import io.tidemark.sql.syntax.ScriptParser;
-import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.sql.grammar.SqlParser.LockContext;
-import io.tidemark.sql.grammar.SqlParser.PrepareContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Returning;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
@@ -20,12 +13,15 @@ import io.tidemark.sql.bind.Outlook;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import io.tidemark.sql.grammar.SqlParser.DeclareContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.ExplainContext;
+import io.tidemark.sql.grammar.SqlParser.LockContext;
+import io.tidemark.sql.grammar.SqlParser.PrepareContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
 import io.tidemark.sql.grammar.SqlParser.ShowCreateContext;
@@ -33,6 +29,10 @@ import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.optimize.Optimizer;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.CatalogType;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -76,20 +76,31 @@ public final class StatementBinder {
   }
 
   /** Checks the statement and finds its types. Each EXECUTE plans it as if it had been sent. */
-  private static BoundStatement prepared(PrepareContext prepare, String script, Catalog catalog, Outlook outlook) {
-    String sql = ScriptParser.sourceOf(prepare.query() != null ? prepare.query() : prepare.write(), script);
+  private static BoundStatement prepared(
+      PrepareContext prepare, String script, Catalog catalog, Outlook outlook) {
+    String sql =
+        ScriptParser.sourceOf(prepare.query() != null ? prepare.query() : prepare.write(), script);
     List<SqlType> declared =
         prepare.type().stream()
-            .map(type -> type.getText().matches("(pg_catalog\\.)?oid") ? CatalogType.OID.type() : TypeBinder.bind(type))
+            .map(type ->
+                type.getText().matches("(pg_catalog\\.)?oid")
+                    ? CatalogType.OID.type()
+                    : TypeBinder.bind(type))
             .toList();
-    BoundStatement inner = bind(ScriptParser.parse(sql).getFirst(), sql, catalog, new Parameters(declared), outlook);
+    BoundStatement inner =
+        bind(ScriptParser.parse(sql).getFirst(), sql, catalog, new Parameters(declared), outlook);
     List<Column> columns =
         inner.statement() instanceof Statement.Query query
             ? query.columns()
             : inner.returning() == null ? null : inner.returning().columns();
     return new BoundStatement(
-        new SessionStatement.Prepare(prepare.name().getText(), sql, inner.parameterTypes(), columns),
-        List.of(), inner.named(), List.of(), null, null);
+        new SessionStatement.Prepare(
+            prepare.name().getText(), sql, inner.parameterTypes(), columns),
+        List.of(),
+        inner.named(),
+        List.of(),
+        null,
+        null);
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
@@ -105,9 +116,10 @@ public final class StatementBinder {
           new Statement.Declare(
               declare.name().getText(), query(declare.query(), binding), declare.hold != null);
       case LockContext lock -> {
-        lock.qualifiedName().forEach(name -> {
-          var _ = binding.relation(name);
-        });
+        lock.qualifiedName()
+            .forEach(name -> {
+              var _ = binding.relation(name);
+            });
         yield new SessionStatement.Lock();
       }
       case SessionContext session -> SessionBinder.bind(session);
