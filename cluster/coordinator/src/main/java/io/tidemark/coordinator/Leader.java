@@ -311,6 +311,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       sinkChecks.step();
       if (phase instanceof Running && state.isUpgraded()) {
         schemaReviews.step();
+        watch
+            .amendments(proposer.history().newestCatalog(), state.history().latest())
+            .forEach(source -> proposer.define(proposer.history().newestCatalog().updating(source)));
       }
     }
     switch (phase) {

@@ -243,6 +243,12 @@ public record EpochPlan(
           ? rejected.verdictOn(partition, offset)
           : RejectedOffsets.Verdict.UNKNOWN;
     }
+
+    public boolean acceptsAll(int partition, long from, long to) {
+      return partition < judgedBefore.length
+          && to <= judgedBefore[partition]
+          && rejected.acceptsAll(partition, from, to);
+    }
   }
 
   /** A new view has loaded the shards below {@code from}, and now loads those below {@code to}. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.catalog.Relation;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -33,6 +34,36 @@ public interface SourceMonitor extends AutoCloseable {
     return latest() instanceof Found found
         ? new Sighting(found.identity(), found.ends().length, found.askedMillis())
         : null;
+  }
+
+  /** Returns null unless the log is a list that the source's definition keeps. */
+  default @Nullable Listing listing() {
+    return null;
+  }
+
+  /**
+   * What a monitor has besides, if its log grows only as it finds things, such as files. Only the
+   * leader's loop calls it.
+   */
+  interface Listing {
+    /**
+     * Takes the source's newest committed definition, which is what its findings go by.
+     *
+     * @param hasViews whether any view reads it, or is being built to
+     */
+    void follow(Relation.Source source, boolean hasViews);
+
+    /** Returns the definition that is to follow the given one, if it has found something. */
+    Relation.@Nullable Source amend(Relation.Source proposed, long[] committedOffsets);
+
+    /**
+     * Returns whether its findings have all that was there at a wall time, so that a view can start.
+     * Otherwise it looks soon.
+     */
+    boolean isWholeAsOf(long millis);
+
+    /** Returns why a look since that time could not make them whole, or null. */
+    @Nullable String refusalSince(long millis);
   }
 
   /** Returns a new keeper of the stream's progress, which may ask this monitor. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
@@ -34,6 +35,9 @@ public interface SourceReader extends AutoCloseable {
    * is fetched afterwards is checked.
    */
   default void needsAllBefore(long[] offsets) {}
+
+  /** Takes a later definition of its source, with the same options and columns. */
+  default void follow(Relation.Source source) {}
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);
@@ -158,6 +162,11 @@ public interface SourceReader extends AutoCloseable {
     /** Returns what the source made of an event when it first read it, which a replay keeps to. */
     default RejectedOffsets.Verdict verdictOn(int partition, long offset) {
       return RejectedOffsets.Verdict.UNKNOWN;
+    }
+
+    /** Returns whether that verdict is known to be an acceptance for all of a stretch. */
+    default boolean hasAccepted(int partition, long from, long to) {
+      return false;
     }
 
     /** Returns whether it gets only events that the source has read before. */

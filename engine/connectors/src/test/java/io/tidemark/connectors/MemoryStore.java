@@ -14,6 +14,11 @@ public final class MemoryStore implements WholeObjects {
   public volatile boolean isAway;
 
   @Override
+  public NavigableMap<String, byte[]> objects() {
+    return objects;
+  }
+
+  @Override
   public boolean create(String name, byte[] contents) {
     begin();
     return objects.putIfAbsent(name, contents) == null;

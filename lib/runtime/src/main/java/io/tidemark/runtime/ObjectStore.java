@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import java.util.function.Consumer;
 import java.util.List;
 
 /**
@@ -32,6 +33,22 @@ public interface ObjectStore {
 
   /** Lists as {@link #list} does. */
   List<Listed> listWithTimes(String folder, String after, int limit);
+
+  /**
+   * One version of an object.
+   *
+   * @param version differs once the object has been written anew with other contents
+   */
+  record Version(String name, long bytes, String version) {}
+
+  /**
+   * Visits the object of a name, and all at any depth in the folder of that name, in any order. The
+   * empty name stands for the whole store.
+   */
+  void walk(String name, Consumer<Version> visitor);
+
+  /** Returns a part that lies within an object. It is a loss if that has another version. */
+  byte[] read(Version object, long offset, int length);
 
   /** Deletes an object if it exists. */
   void delete(String name);

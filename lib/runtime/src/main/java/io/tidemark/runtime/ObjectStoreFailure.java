@@ -30,6 +30,11 @@ public final class ObjectStoreFailure extends RuntimeException {
     return new ObjectStoreFailure(message, Kind.LOSS);
   }
 
+  /** Returns the failure for an object that has been written anew. */
+  public static ObjectStoreFailure changed(String url, String version, String expected) {
+    return loss("%s has changed: its %s, and was %s".formatted(url, version, expected));
+  }
+
   /** Returns the failure that a future has met. Not even a bug in a backup may stop a node. */
   public static ObjectStoreFailure of(Throwable thrown) {
     if ((thrown instanceof CompletionException ? thrown.getCause() : thrown)
@@ -63,4 +68,5 @@ public final class ObjectStoreFailure extends RuntimeException {
   public String getMessage() {
     return String.valueOf(super.getMessage());
   }
+
 }

@@ -84,6 +84,12 @@ public final class JsonWriter {
     return raw('"');
   }
 
+  /** Takes back all but the first bytes. */
+  public JsonWriter cutTo(int kept) {
+    size = kept;
+    return this;
+  }
+
   /** Lends out the array whose first {@link #size} bytes have been written. */
   public byte[] bytes() {
     return bytes;

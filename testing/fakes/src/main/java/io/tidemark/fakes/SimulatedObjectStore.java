@@ -47,7 +47,7 @@ public final class SimulatedObjectStore implements WholeObjects {
     meddler = action;
   }
 
-  /** Returns the objects themselves, for a test to look at or damage. */
+  @Override
   public NavigableMap<String, byte[]> objects() {
     return objects;
   }

@@ -1,5 +1,8 @@
 package io.tidemark.fakes;
 
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
 import io.tidemark.runtime.ObjectStore;
 import java.util.Arrays;
 
@@ -16,5 +19,32 @@ public interface WholeObjects extends ObjectStore {
   default byte[] readEnd(String name, int length) {
     byte[] all = read(name);
     return Arrays.copyOfRange(all, Math.max(0, all.length - length), all.length);
+  }
+
+  @Override
+  default byte[] read(Version object, long offset, int length) {
+    Version now = versionOf(object.name(), read(object.name()));
+    if (!now.equals(object)) {
+      throw ObjectStoreFailure.changed(
+          object.name(), "version is " + now.version(), object.version());
+    }
+    return read(object.name(), (int) offset, length);
+  }
+
+  @Override
+  default void walk(String name, Consumer<Version> visitor) {
+    objects()
+        .forEach((each, contents) -> {
+          if (name.isEmpty() || (each + "/").startsWith(name + "/")) {
+            visitor.accept(versionOf(each, contents));
+          }
+        });
+  }
+
+  /** Returns the objects themselves, for a test to look at or damage. */
+  NavigableMap<String, byte[]> objects();
+
+  private static Version versionOf(String name, byte[] contents) {
+    return new Version(name, contents.length, "" + Arrays.hashCode(contents));
   }
 }

@@ -398,6 +398,7 @@ public final class Backfills {
     Optional<String> obstacle =
         buildSources
             .withoutReplay(catalog, build)
+            .or(() -> buildSources.unlisted(catalog, build))
             .or(() -> buildSources.silence(catalog, build, sources));
     obstacle.ifPresent(reason -> fail(view.id(), reason));
     if (obstacle.isPresent()

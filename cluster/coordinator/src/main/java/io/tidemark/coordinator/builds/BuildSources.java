@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.builds;
 
+import java.util.stream.Stream;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
@@ -88,7 +89,9 @@ final class BuildSources {
    */
   boolean knowsLogs(Catalog catalog, Build build, SortedMap<RelationId, SourceProgress> sources) {
     long sinceMillis = askedMillis.merge(build.id(), clock.wallMillis(), Math::min);
-    return directSources(catalog, build).stream()
+    // Each listing is asked, so that they look side by side.
+    return listingsOf(catalog, build).filter(each -> !each.isWholeAsOf(sinceMillis)).toList().isEmpty()
+        && directSources(catalog, build).stream()
             .allMatch(source ->
                 watch.finding(source) instanceof SourceMonitor.Found found
                     ? sources.containsKey(source) && found.askedMillis() >= sinceMillis
@@ -98,6 +101,21 @@ final class BuildSources {
             .flatMap(view -> Coverage.sourcesUnder(catalog, view.id()).stream())
             .allMatch(source -> watch.found(source) != null || watch.isUnreachable(source))
         && sources.keySet().containsAll(addedSources(catalog, build));
+  }
+
+  private Stream<SourceMonitor.Listing> listingsOf(Catalog catalog, Build build) {
+    return directSources(catalog, build).stream()
+        .flatMap(source -> Stream.ofNullable(watch.listing(source)));
+  }
+
+  /** Says which of its files a build would lack. */
+  Optional<String> unlisted(Catalog catalog, Build build) {
+    Long sinceMillis = askedMillis.get(build.id());
+    return sinceMillis == null
+        ? Optional.empty()
+        : listingsOf(catalog, build)
+            .flatMap(listing -> Stream.ofNullable(listing.refusalSince(sinceMillis)))
+            .findFirst();
   }
 
   private static List<RelationId> directSources(Catalog catalog, Build build) {
@@ -168,7 +186,7 @@ final class BuildSources {
   /** A view is whole without the events of a paused source, or of a log that is yet to be made. */
   boolean mustBeDrained(
       Catalog catalog, Relation.Source source, @Nullable SourceProgress progress) {
-    return !catalog.hasPublishedReader(source.id())
+    return (!catalog.hasPublishedReader(source.id()) || watch.listing(source.id()) != null)
         && !source.paused()
         && !(progress == null
             && watch.finding(source.id()) instanceof SourceMonitor.Unreachable silent

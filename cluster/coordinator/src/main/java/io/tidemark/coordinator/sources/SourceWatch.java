@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -109,6 +111,10 @@ public final class SourceWatch implements AutoCloseable {
     archives.keySet().removeIf(source -> catalog.find(source).isEmpty());
     for (Relation.Source source : sourcesOf(catalog)) {
       begin(source);
+      SourceMonitor.Listing listing = listing(source.id());
+      if (listing != null) {
+        listing.follow(source, !catalog.inputs().readersOf(source.id()).isEmpty());
+      }
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 
@@ -153,6 +159,29 @@ public final class SourceWatch implements AutoCloseable {
     return archive != null && finding instanceof SourceMonitor.Found found
         ? found.beside(archive.beside(History.of(found).logStarts()))
         : finding;
+  }
+
+  /** See {@link SourceMonitor#listing}. */
+  public SourceMonitor.@Nullable Listing listing(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? null : entry.monitor.listing();
+  }
+
+  /** Returns the definitions that are to follow a catalog's, by what the monitors have found. */
+  public List<Relation.Source> amendments(Catalog proposed, CommittedEpoch committed) {
+    List<Relation.Source> amended = new ArrayList<>();
+    for (Relation.Source source : sourcesOf(proposed)) {
+      SourceMonitor.Listing listing = listing(source.id());
+      SourceProgress read = committed.sources().get(source.id());
+      Relation.Source next =
+          listing == null
+              ? null
+              : listing.amend(source, read == null ? new long[0] : read.offsets());
+      if (next != null) {
+        amended.add(next);
+      }
+    }
+    return amended;
   }
 
   /** Returns null if the source has no archive, or is not watched yet. */

@@ -1,5 +1,12 @@
 package io.tidemark.server.objects;
 
+import java.time.temporal.ChronoUnit;
+import java.util.function.Consumer;
+import java.util.Set;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.FileVisitResult;
+import java.nio.file.FileVisitOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
@@ -75,6 +82,67 @@ record FolderObjectStore(Path root) implements ObjectStore {
     } catch (IOException e) {
       throw failure("read", name, e);
     }
+  }
+
+  @Override
+  public byte[] read(Version object, long offset, int length) {
+    Path file = root.resolve(object.name());
+    byte[] bytes = read(object.name(), _ -> offset, length);
+    try {
+      // A write that the read has met shows by now.
+      Version now = versionOf(file, Files.readAttributes(file, BasicFileAttributes.class));
+      if (now.bytes() != object.bytes()) {
+        throw ObjectStoreFailure.changed("" + file, "size is " + now.bytes(), "" + object.bytes());
+      } else if (!now.equals(object)) {
+        throw ObjectStoreFailure.changed(
+            "" + file, "time of modification is " + now.version(), object.version());
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw failure("read", object.name(), e);
+    }
+  }
+
+  @Override
+  public void walk(String name, Consumer<Version> visitor) {
+    try {
+      var _ =
+          Files.walkFileTree(
+              root.resolve(name),
+              Set.of(FileVisitOption.FOLLOW_LINKS),
+              Integer.MAX_VALUE,
+              new SimpleFileVisitor<>() {
+                @Override
+                public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                  // Opening a pipe would block for ever. A broken link is a missing file.
+                  if (!attributes.isOther()) {
+                    visitor.accept(versionOf(file, attributes));
+                  }
+                  return FileVisitResult.CONTINUE;
+                }
+
+                @Override
+                public FileVisitResult visitFileFailed(Path file, IOException e)
+                    throws IOException {
+                  return e instanceof NoSuchFileException
+                      ? FileVisitResult.CONTINUE
+                      : super.visitFileFailed(file, e);
+                }
+              });
+    } catch (IOException e) {
+      throw failure("list", name, e);
+    }
+    if (!Files.exists(root.resolve(name))) {
+      throw ObjectStoreFailure.loss(root.resolve(name) + " is missing");
+    }
+  }
+
+  /** Many programs that copy a file with its time drop the nanoseconds. */
+  private Version versionOf(Path file, BasicFileAttributes attributes) {
+    return new Version(
+        root.relativize(file).toString(),
+        attributes.size(),
+        attributes.lastModifiedTime().toInstant().truncatedTo(ChronoUnit.MILLIS).toString());
   }
 
   /** It also deletes the drafts that killed nodes have left. */

@@ -1,5 +1,8 @@
 package io.tidemark.server.objects;
 
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.core.ResponseBytes;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -162,6 +165,62 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public byte[] readEnd(String name, int length) {
     return get(name, "bytes=-" + length);
+  }
+
+  @Override
+  public byte[] read(Version object, long offset, int length) {
+    ResponseBytes<GetObjectResponse> part =
+        call(
+            "read",
+            object.name(),
+            s3 -> {
+              try {
+                return s3.getObjectAsBytes(get ->
+                    get.bucket(bucket)
+                        .key(prefix + object.name())
+                        .range("bytes=" + offset + "-" + (offset + length - 1)));
+              } catch (S3Exception e) {
+                if (e.statusCode() != PAST_THE_END) {
+                  throw e;
+                }
+                throw ObjectStoreFailure.changed(
+                    urlOf(object), "size is less", "" + object.bytes());
+              }
+            });
+    String version = versionOf(part.response().eTag());
+    if (!version.equals(object.version())) {
+      throw ObjectStoreFailure.changed(urlOf(object), "ETag is " + version, object.version());
+    }
+    return part.asByteArrayUnsafe();
+  }
+
+  private String urlOf(Version object) {
+    return "s3://%s/%s%s".formatted(bucket, prefix, object.name());
+  }
+
+  private static String versionOf(@Nullable String eTag) {
+    return String.valueOf(eTag).replace("\"", "");
+  }
+
+  @Override
+  public void walk(String name, Consumer<Version> visitor) {
+    var _ =
+        call(
+            "list",
+            name,
+            s3 -> {
+              for (S3Object object :
+                  s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + name))
+                      .contents()) {
+                String found = object.key().substring(prefix.length());
+                // Consoles make an object of a folder's own name.
+                if (!object.key().endsWith("/")
+                    && (name.isEmpty() || (found + "/").startsWith(name + "/"))) {
+                  visitor.accept(new Version(found, object.size(), versionOf(object.eTag())));
+                }
+              }
+              return true;
+            });
   }
 
   private byte[] get(String name, @Nullable String range) {

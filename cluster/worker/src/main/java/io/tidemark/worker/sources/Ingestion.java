@@ -111,6 +111,12 @@ record Ingestion(
   }
 
   @Override
+  public boolean hasAccepted(int partition, long from, long to) {
+    return role instanceof Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers)
+        && ledger.judging(readers.getFirst()).acceptsAll(partition, from, to);
+  }
+
+  @Override
   public boolean isReplay() {
     return role instanceof Replaying;
   }

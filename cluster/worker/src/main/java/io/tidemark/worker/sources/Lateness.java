@@ -240,6 +240,11 @@ final class Lateness {
     }
 
     @Override
+    public boolean hasAccepted(int partition, long from, long to) {
+      return target.hasAccepted(partition, from, to);
+    }
+
+    @Override
     public boolean isReplay() {
       return target.isReplay();
     }

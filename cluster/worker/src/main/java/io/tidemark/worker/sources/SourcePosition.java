@@ -97,6 +97,8 @@ final class SourcePosition implements AutoCloseable {
         || !current.hasColumnsOf(stream)
         || ((failure() != null || memory.waitsForLeader()) && !current.equals(stream))) {
       close();
+    } else if (reader != null) {
+      reader.follow(current.source());
     }
     stream = current;
   }

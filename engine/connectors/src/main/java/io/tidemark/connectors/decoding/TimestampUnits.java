@@ -25,7 +25,7 @@ public record TimestampUnits(
   private static final String OPTION = ReadingOption.TIMESTAMP_UNIT.option();
   private static final String FORMER_OPTION = ReadingOption.TIMESTAMP_UNIT.formerOption();
 
-  static TimestampUnits of(SourceOptions options, List<Column> columns) {
+  public static TimestampUnits of(SourceOptions options, List<Column> columns) {
     List<TimestampUnits> former =
         options.optionalText(FORMER_OPTION).stream()
             .flatMap(values -> Stream.of(values.split(";", -1)))

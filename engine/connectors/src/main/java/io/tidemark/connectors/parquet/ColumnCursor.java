@@ -83,9 +83,10 @@ public final class ColumnCursor {
       if (size > bytes.length) {
         bytes = new byte[size + size / 8];
       }
-      var _ =
-          PageCompression.valueOf(chunk.getCodec().name())
-              .decompress(file, end - in.available(), header.getCompressed_page_size(), bytes);
+      PageCompression.decompress(
+          chunk.getCodec(),
+          ByteBuffer.wrap(file, end - in.available(), header.getCompressed_page_size()),
+          ByteBuffer.wrap(bytes, 0, size));
       in.skipNBytes(header.getCompressed_page_size());
       ByteBufferInputStream page = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, 0, size));
       repetitions = readLevels(page, column.getMaxRepetitionLevel(), data.getNum_values());

@@ -1,12 +1,29 @@
 package io.tidemark.connectors.parquet;
 
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.Set;
 import com.github.luben.zstd.Zstd;
+import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Factory;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.xerial.snappy.Snappy;
 
-/** The ways in which pages are compressed, under Parquet's names. See journal/archive-files.md. */
+/** The ways in which pages are written, under Parquet's names. See journal/archive-files.md. */
 public enum PageCompression {
   LZ4_RAW,
   ZSTD;
+
+  /** All that can be read. */
+  static final Set<CompressionCodecName> READABLE =
+      Set.of(
+          CompressionCodecName.UNCOMPRESSED,
+          CompressionCodecName.SNAPPY,
+          CompressionCodecName.GZIP,
+          CompressionCodecName.ZSTD,
+          CompressionCodecName.LZ4,
+          CompressionCodecName.LZ4_RAW);
 
   private static final int ZSTD_LEVEL = 1;
 
@@ -26,15 +43,57 @@ public enum PageCompression {
     };
   }
 
-  /** Returns how much of the second array it has filled. */
-  int decompress(byte[] packed, int start, int length, byte[] plain) {
-    return switch (this) {
-      case LZ4_RAW ->
-          LZ4Factory.fastestInstance()
-              .safeDecompressor()
-              .decompress(packed, start, length, plain, 0);
-      case ZSTD ->
-          Math.toIntExact(Zstd.decompressByteArray(plain, 0, plain.length, packed, start, length));
-    };
+  /** Fills the rest of the second buffer, and fails unless the first has just so much. */
+  static void decompress(CompressionCodecName codec, ByteBuffer packed, ByteBuffer plain)
+      throws IOException {
+    byte[] from = packed.array();
+    int start = packed.position();
+    int length = packed.remaining();
+    byte[] to = plain.array();
+    int at = plain.position();
+    int size = plain.remaining();
+    long filled =
+        switch (codec) {
+          case UNCOMPRESSED -> plain.put(packed).position() - at;
+          // Its native code trusts the length that the bytes state.
+          case SNAPPY ->
+              Snappy.uncompressedLength(from, start, length) == size
+                  ? Snappy.uncompress(from, start, length, to, at)
+                  : -1;
+          case GZIP -> {
+            try (var in = new GZIPInputStream(new ByteArrayInputStream(from, start, length))) {
+              int count = in.readNBytes(to, at, size);
+              // The end has the checksum.
+              yield in.read() < 0 ? count : -1;
+            }
+          }
+          case ZSTD -> Zstd.decompressByteArray(to, at, size, from, start, length);
+          case LZ4_RAW ->
+              LZ4Factory.fastestInstance()
+                  .safeDecompressor()
+                  .decompress(from, start, length, to, at, size);
+          case LZ4 -> unframe(packed, plain) - at;
+          default -> throw new IOException("it is compressed with " + codec);
+        };
+    if (filled != size) {
+      throw new IOException("a page does not have the size that its header states");
+    }
+  }
+
+  /** Hadoop, and so Spark, puts lengths before LZ4's blocks. Returns where the bytes end. */
+  private static int unframe(ByteBuffer packed, ByteBuffer plain) {
+    int at = plain.position();
+    while (packed.hasRemaining()) {
+      int end = Math.min(plain.limit(), at + packed.getInt());
+      while (at < end) {
+        int length = packed.getInt();
+        at +=
+            LZ4Factory.fastestInstance()
+                .safeDecompressor()
+                .decompress(packed.array(), packed.position(), length, plain.array(), at, end - at);
+        packed.position(packed.position() + length);
+      }
+    }
+    return at;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.parquet;
 
+import org.apache.parquet.format.Util;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -19,11 +20,12 @@ public final class ParquetFooter {
   /** Takes the end of a file, which must hold its whole footer. */
   public ParquetFooter(byte[] end) throws IOException {
     int length = lengthIn(end);
+    // The limit keeps a damaged count from being allocated.
     metadata =
         new ParquetMetadataConverter()
-            .readParquetMetadata(
-                new ByteArrayInputStream(end, end.length - length, length),
-                ParquetMetadataConverter.NO_FILTER);
+            .fromParquetMetadata(
+                Util.readFileMetaData(
+                    new ByteArrayInputStream(end, end.length - length, length), length));
   }
 
   /** Returns how many of a file's last bytes its footer takes, given some of them. */
@@ -35,9 +37,16 @@ public final class ParquetFooter {
             ? BytesUtils.readIntLittleEndian(end, end.length - TRAILER_BYTES) + TRAILER_BYTES
             : 0;
     if (length <= TRAILER_BYTES) {
-      throw new IOException("it does not end as a Parquet file does");
+      throw new IOException(
+          end.length > magic.length && Arrays.equals(end, end.length - magic.length, end.length, ParquetFileWriter.EFMAGIC, 0, magic.length)
+              ? "it is encrypted"
+              : "it does not end as a Parquet file does");
     }
     return length;
+  }
+
+  ParquetMetadata metadata() {
+    return metadata;
   }
 
   /** Returns what the writer has noted under a key, or null. */

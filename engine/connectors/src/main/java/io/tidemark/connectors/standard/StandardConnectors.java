@@ -1,5 +1,7 @@
 package io.tidemark.connectors.standard;
 
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.connectors.files.FilesSource;
 import io.tidemark.connectors.Archivist;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.MirrorCheck;
@@ -102,11 +104,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return new KafkaSink(sink, handedOut::add);
   }
 
-  /** Only a topic has secrets. Its progress must be kept while it waits for them. */
+  /** A topic's progress must be kept while it waits for its secrets. */
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     return SecretOptions.missingFrom(source.options())
-        .<SourceMonitor>map(TopicMonitor::blind)
+        .map(reason -> FilePlace.isReadBy(source) ? FilesSource.blind(reason) : TopicMonitor.blind(reason))
         .orElseGet(() -> noted(typeOf(source).monitor(surroundings)));
   }
 
@@ -186,7 +188,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             }
             yield MarketplaceSource.of(source, options);
           }
-          default -> throw options.invalid("connector", "kafka or marketplace");
+          case "files" -> FilesSource.of(source, options);
+          default -> throw options.invalid("connector", "kafka, files or marketplace");
         };
     options.refuseUnknown();
     return type;

@@ -1,5 +1,6 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.BackupDefinition;
@@ -172,6 +173,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
     }
     powerFor(relation).ifPresent(this::require);
     requireNoFolder(archiveOf(relation).get(BackupDefinition.URL));
+    if (relation instanceof Relation.Source source && FilePlace.isReadBy(source)) {
+      requireNoFolder(source.options().get(BackupDefinition.URL));
+    }
   }
 
   private void requireNames(Relation relation) {

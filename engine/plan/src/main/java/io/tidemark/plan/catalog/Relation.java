@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.plan.source.FileList;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.soabase.recordbuilder.core.RecordBuilder;
@@ -115,6 +116,7 @@ public sealed interface Relation {
    * @param formerNames are on the events that it rejected before it was renamed
    * @param schemaReview is null for a source of a release before 0.5.0 until its registry has
    *     answered
+   * @param files is null unless it reads files, and has found some
    */
   @RecordBuilder
   record Source(
@@ -129,7 +131,8 @@ public sealed interface Relation {
       List<ColumnDefault> defaults,
       List<String> formerNames,
       List<Defect> defects,
-      @Nullable SchemaReview schemaReview)
+      @Nullable SchemaReview schemaReview,
+      @Nullable FileList files)
       implements Relation, RelationSourceBuilder.With {
     /** Makes a source that has skipped nothing. */
     public Source(
@@ -151,7 +154,8 @@ public sealed interface Relation {
           List.of(),
           List.of(),
           List.of(),
-          SchemaReview.NONE);
+          SchemaReview.NONE,
+          null);
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {

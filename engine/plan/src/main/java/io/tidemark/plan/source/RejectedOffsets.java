@@ -208,6 +208,13 @@ public record RejectedOffsets(
     return Verdict.ACCEPTED;
   }
 
+  /** Returns whether all of a stretch of offsets are known to have been accepted. */
+  public boolean acceptsAll(int partition, long from, long to) {
+    return from >= listedFrom(partition)
+        && spans.stream()
+            .noneMatch(span -> span.partition == partition && span.from < to && span.to > from);
+  }
+
   /** Returns what one rejection adds to {@link #tallyFrom}. */
   public Tally tallyOf(int partition, long offset) {
     return offset < listedFrom(partition) ? new Tally(1, 0) : Tally.of(partition, offset);

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -69,7 +70,7 @@ final class AlterBinder {
   /** A field fills one column, so a new one of a like name could take it from existing views. */
   private static void refuseRivalColumn(Relation relation, String added) {
     if (relation instanceof Relation.Source source
-        && "kafka".equals(source.options().get("connector"))) {
+        && ("kafka".equals(source.options().get("connector")) || FilePlace.isReadBy(source))) {
       for (Column column : source.columns()) {
         if (FieldNames.areAlike(column.name(), added)) {
           throw Errors.of(

@@ -1,0 +1,54 @@
+package io.tidemark.connectors.files;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import io.tidemark.plan.catalog.FilePlace;
+import java.util.List;
+import java.util.function.LongConsumer;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.connectors.parquet.ParquetInput;
+import java.util.regex.Pattern;
+/** The Parquet files under a URL. Its calls block, and throw {@link ObjectStoreFailure}s. */
+record FileFolder(FilePlace place, ObjectStore store) {
+  /** They bound what a listing takes in memory, and a source's list in the catalog. */
+  static final int MOST_FILES = 200_000;
+
+  /** The marks of tables whose folders also hold the files of earlier versions. */
+  private static final Pattern TABLE_MARK =
+      Pattern.compile("(^|/)(_delta_log/|\\.hoodie/|metadata/[^/]*\\.metadata\\.json$)");
+
+  private static final Pattern HIDDEN = Pattern.compile("(^|/)[_.]");
+
+  /** Returns the files in the order of their names, but for those that writers mean to hide. */
+  List<ObjectStore.Version> list() {
+    List<ObjectStore.Version> files = new ArrayList<>();
+    store.walk(
+        place.name(),
+        object -> {
+          String path = object.name().substring(place.name().length());
+          if (TABLE_MARK.matcher(path).find()) {
+            throw ObjectStoreFailure.loss(
+                "%s belongs to a table of Delta Lake, Hudi or Iceberg, whose files also hold deleted rows; export the table as plain Parquet"
+                    .formatted(place.urlOf(object.name())));
+          } else if (FilePlace.isParquet(object.name()) && !HIDDEN.matcher(path).find()) {
+            files.add(object);
+            checkCount(files.size());
+          }
+        });
+    files.sort(Comparator.comparing(ObjectStore.Version::name));
+    return files;
+  }
+
+  void checkCount(int files) {
+    if (files > MOST_FILES) {
+      throw ObjectStoreFailure.loss(
+          "%s has over %d files; merge them, or read its folders one by one"
+              .formatted(place, MOST_FILES));
+    }
+  }
+
+  ParquetInput open(ObjectStore.Version object, LongConsumer memory) {
+    return ParquetInput.open(store, object, place.urlOf(object.name()), memory);
+  }
+}

@@ -1,0 +1,156 @@
+package io.tidemark.connectors.files;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import java.util.Comparator;
+import io.tidemark.plan.source.FileList;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.tidemark.types.InvariantViolation;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.runtime.ObjectStore;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.cache.CacheBuilder;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+
+/**
+ * A source's files as a log. Their groups of rows are dealt, in the order in which they were found,
+ * to the partition that has the fewest rows, and an offset counts a partition's rows. That rule and
+ * the packed bytes are a stored format.
+ */
+final class FileLog {
+  private static final int FORMAT = 1;
+
+  /** All readers and monitors of a node share them. The keys are compared by identity. */
+  private static final Map<FileList, FileLog> UNPACKED =
+      CacheBuilder.newBuilder().weakKeys().<FileList, FileLog>build().asMap();
+
+  final List<FoundFile> files;
+  private final List<List<Piece>> partitions;
+
+  /**
+   * A group of rows, and the offsets that it has.
+   *
+   * @param firstRow how many rows its file has before it
+   */
+  record Piece(int file, int group, long firstRow, long from, long to) {}
+
+  FileLog(List<FoundFile> files, int partitionCount) {
+    this.files = files;
+    partitions = Stream.<List<Piece>>generate(ArrayList::new).limit(partitionCount).toList();
+    long[] ends = new long[partitionCount];
+    Queue<Integer> shortest =
+        new PriorityQueue<>(Comparator.<Integer>comparingLong(p -> ends[p]).thenComparing(p -> p));
+    IntStream.range(0, partitionCount).forEach(shortest::add);
+    for (int file = 0; file < files.size(); file++) {
+      int[] rows = files.get(file).groupRows();
+      long firstRow = 0;
+      for (int group = 0; group < rows.length; firstRow += rows[group++]) {
+        if (rows[group] > 0) {
+          int p = shortest.remove();
+          partitions.get(p).add(new Piece(file, group, firstRow, ends[p], ends[p] + rows[group]));
+          ends[p] += rows[group];
+          shortest.add(p);
+        }
+      }
+    }
+  }
+
+  static FileLog of(@Nullable FileList list, int partitions) {
+    return list == null
+        ? new FileLog(List.of(), partitions)
+        : UNPACKED.computeIfAbsent(list, _ -> new FileLog(unpack(list), partitions));
+  }
+
+  long endOf(int partition) {
+    List<Piece> pieces = partitions.get(partition);
+    return pieces.isEmpty() ? 0 : pieces.getLast().to;
+  }
+
+  long[] ends() {
+    return IntStream.range(0, partitions.size()).mapToLong(this::endOf).toArray();
+  }
+
+  /** Returns the piece that has an offset before the partition's end. */
+  Piece pieceAt(int partition, long offset) {
+    List<Piece> pieces = partitions.get(partition);
+    int found =
+        Collections.binarySearch(
+            pieces, new Piece(0, 0, 0, offset, 0), Comparator.comparingLong(Piece::from));
+    return pieces.get(found >= 0 ? found : -found - 2);
+  }
+
+  /** Returns the files that have rows at or after these offsets. Those that are missing are 0. */
+  BitSet unreadAt(long[] offsets) {
+    BitSet unread = new BitSet();
+    for (int p = 0; p < partitions.size(); p++) {
+      long offset = p < offsets.length ? offsets[p] : 0;
+      partitions.get(p).reversed().stream()
+          .takeWhile(piece -> piece.to > offset)
+          .forEach(piece -> unread.set(piece.file));
+    }
+    return unread;
+  }
+
+  FileList pack() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (var out = new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes)))) {
+      out.writeByte(FORMAT);
+      out.writeInt(files.size());
+      for (FoundFile file : files) {
+        out.writeUTF(file.name());
+        out.writeLong(file.object().bytes());
+        out.writeUTF(file.object().version());
+        out.writeInt(file.footerChecksum());
+        out.writeInt(file.checksum());
+        out.writeInt(file.groupRows().length);
+        for (int rows : file.groupRows()) {
+          out.writeInt(rows);
+        }
+        out.writeBoolean(file.isVoid());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    FileList list = new FileList(bytes.toByteArray());
+    UNPACKED.put(list, this);
+    return list;
+  }
+
+  private static List<FoundFile> unpack(FileList list) {
+    try (var in =
+        new DataInputStream(
+            new BufferedInputStream(new ZstdInputStream(new ByteArrayInputStream(list.packed()))))) {
+      if (in.readByte() != FORMAT) {
+        throw new InvariantViolation("a later release has written a source's list of files");
+      }
+      List<FoundFile> files = new ArrayList<>();
+      for (int left = in.readInt(); left > 0; left--) {
+        var object = new ObjectStore.Version(in.readUTF(), in.readLong(), in.readUTF());
+        int footerChecksum = in.readInt();
+        int checksum = in.readInt();
+        int[] rows = new int[in.readInt()];
+        for (int group = 0; group < rows.length; group++) {
+          rows[group] = in.readInt();
+        }
+        files.add(new FoundFile(object, footerChecksum, checksum, rows, in.readBoolean()));
+      }
+      return files;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package io.tidemark.connectors.files;
+
+import io.tidemark.runtime.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import io.tidemark.plan.source.FileList;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.Objects;
+import io.tidemark.connectors.ProgressKeeper;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceType;
+/**
+ * Finds a source's files. A file becomes part of the log when the catalog lists it, so the log's
+ * end is always known, and a store that is away holds no other source back. It belongs to the
+ * leader's loop.
+ */
+final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, ProgressKeeper {
+  private static final long PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final FilesSource source;
+  private final Clock clock;
+  private final Executor pool;
+  private final FileSurvey survey;
+  private Relation.Source committed;
+  private volatile long[] ends;
+  private volatile boolean isClosed;
+
+  /** False only while no view can have counted a row, not even one that is being built. */
+  private boolean isCounted = true;
+
+  private long wantedMillis;
+  private long endedNanos;
+  private @Nullable Look running;
+
+  /** The last look, once the committed list has all that it found. */
+  private volatile @Nullable Outcome last;
+
+  /** The same, while its list is on its way into the log. */
+  private @Nullable Outcome proposed;
+
+  private record Look(
+      long startedMillis,
+      @Nullable FileList base,
+      boolean wasCounted,
+      CompletableFuture<FileSurvey.Result> result) {}
+
+  private record Outcome(
+      long startedMillis, @Nullable FileList files, @Nullable ObjectStoreFailure failure) {}
+
+  FilesMonitor(FilesSource source, SourceType.Surroundings surroundings) {
+    this.source = source;
+    clock = surroundings.clock();
+    pool = surroundings.pool();
+    survey = new FileSurvey(source, surroundings);
+    committed = source.source();
+    ends = FileLog.of(committed.files(), source.partitions()).ends();
+  }
+
+  @Override
+  public Finding latest() {
+    Outcome known = last;
+    return known != null
+            && known.files == null
+            && known.failure != null
+            && known.failure.isPassing()
+        ? new Unreachable(known.failure.getMessage())
+        : new Found(source.identity(), new long[ends.length], ends, clock.wallMillis());
+  }
+
+  @Override
+  public Listing listing() {
+    return this;
+  }
+
+  @Override
+  public ProgressKeeper keeper() {
+    return this;
+  }
+
+  @Override
+  public @Nullable String whyHeld(Relation.Source unused) {
+    Outcome known = last;
+    return known == null || known.failure == null ? null : known.failure.getMessage();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of the lists.
+  public void follow(Relation.Source newest, boolean hasViews) {
+    isCounted &= hasViews;
+    if (newest.files() != committed.files()) {
+      ends = FileLog.of(newest.files(), source.partitions()).ends();
+    }
+    committed = newest;
+    if (proposed != null && Objects.equals(proposed.files, newest.files())) {
+      last = proposed;
+      proposed = null;
+    }
+  }
+
+  @Override
+  public Relation.@Nullable Source amend(Relation.Source definition, long[] offsets) {
+    Look look = running;
+    if (look == null) {
+      if (proposed == null && isDue()) {
+        begin(definition.files(), offsets);
+      }
+      return null;
+    } else if (!look.result.isDone()) {
+      return null;
+    }
+    running = null;
+    if (!Objects.equals(look.base, definition.files()) || (isCounted && !look.wasCounted)) {
+      return null;
+    }
+    endedNanos = clock.nanos();
+    FileSurvey.Result result =
+        look.result.isCompletedExceptionally()
+            ? new FileSurvey.Result(null, ObjectStoreFailure.of(look.result.exceptionNow()))
+            : look.result.resultNow();
+    FileList files = result.files();
+    proposed = new Outcome(look.startedMillis, files == null ? look.base : files, result.failure());
+    follow(committed, true);
+    return files == null ? null : definition.withFiles(files);
+  }
+
+  private boolean isDue() {
+    Outcome known = last;
+    return known == null
+        || known.startedMillis < wantedMillis
+        || clock.nanos() - endedNanos >= PAUSE_NANOS;
+  }
+
+  private void begin(@Nullable FileList base, long[] offsets) {
+    boolean counted = isCounted;
+    Outcome known = last;
+    boolean retries = known != null && known.startedMillis < wantedMillis;
+    running =
+        new Look(
+            Math.max(clock.wallMillis(), wantedMillis),
+            base,
+            counted,
+            CompletableFuture.supplyAsync(
+                () ->
+                    survey.look(
+                        FileLog.of(base, source.partitions()),
+                        offsets,
+                        counted,
+                        retries,
+                        () -> isClosed),
+                pool));
+  }
+
+  @Override
+  public boolean isWholeAsOf(long millis) {
+    wantedMillis = Math.max(wantedMillis, millis);
+    Outcome known = last;
+    // A list that is on its way may take away what the view would count.
+    boolean isWhole =
+        known != null && known.startedMillis >= millis && known.failure == null && proposed == null;
+    isCounted |= isWhole;
+    return isWhole;
+  }
+
+  @Override
+  public @Nullable String refusalSince(long millis) {
+    Outcome known = last;
+    return known != null
+            && known.startedMillis >= millis
+            && known.failure != null
+            && !known.failure.isPassing()
+        ? "source %s cannot be read whole: %s".formatted(committed.name(), known.failure.getMessage())
+        : null;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.connectors.files;
+
+import io.tidemark.plan.catalog.BackupDefinition;
+import java.util.stream.Collectors;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.FilePlace;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.plan.source.ReadingOption;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.connectors.parquet.RowShape;
+import java.util.Set;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.types.SqlException;
+import java.util.stream.Stream;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.connectors.decoding.TimestampUnits;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.types.Vector;
+import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.types.text.Zone;
+/**
+ * A source that reads each Parquet file under a URL once.
+ *
+ * @param skipped the paths of the files that a user has told it to pass over
+ */
+public record FilesSource(
+    Relation.Source source, FilePlace place, int partitions, Set<String> skipped, RowShape shape)
+    implements SourceType {
+  private static final int USUAL_PARTITIONS = 64;
+  private static final int MOST_PARTITIONS = 4096;
+
+  public static FilesSource of(Relation.Source source, SourceOptions options) {
+    if (Upserts.feed(source)) {
+      throw SqlException.unsupported("an upsert source with connector = 'files'");
+    }
+    var _ = options.text(BackupDefinition.URL);
+    FilePlace.OPTIONS.forEach(options::optionalText);
+    var _ = options.choice("format", "parquet");
+    TimestampUnits units = TimestampUnits.of(options, source.columns());
+    if (!units.former().isEmpty()
+        || source.options().containsKey(ReadingOption.TIMESTAMP_UNIT.formerOption())) {
+      throw SqlException.unsupported("changing the timestamp_unit of a source of files");
+    }
+    List<Vector> defaults =
+        IntStream.range(0, source.columns().size())
+            .mapToObj(column ->
+                TextFormat.parse(
+                    source.types().get(column),
+                    ColumnDefault.of(source, column, Zone.UTC) instanceof Expr.Literal given
+                        ? given.text()
+                        : null))
+            .toList();
+    return new FilesSource(
+        source,
+        FilePlace.of("source", source.options()),
+        (int) options.number("partitions", USUAL_PARTITIONS, 1, MOST_PARTITIONS),
+        Stream.of(options.optionalText("skip_files").orElse("").split(",", -1))
+            .map(String::strip)
+            .collect(Collectors.toSet()),
+        new RowShape(
+            source.columns(),
+            defaults,
+            new ValueParser(new DecodingRules(units), Map.of(), Set.of(), false, true)));
+  }
+
+  /** Returns the monitor of a source that cannot look at its files. */
+  public static SourceMonitor blind(String reason) {
+    return new SourceMonitor() {
+      @Override
+      public Finding latest() {
+        return new Unreachable(reason);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public SourceMonitor monitor(Surroundings surroundings) {
+    return new FilesMonitor(this, surroundings);
+  }
+
+  @Override
+  public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
+    return new FilesReader(this, surroundings, wanted);
+  }
+
+  /** Two sources of one URL may have found its files in another order. */
+  String identity() {
+    return "files/" + source.id().value();
+  }
+
+  FileFolder folderIn(Surroundings surroundings) {
+    return new FileFolder(place, surroundings.objectStore(place.store()));
+  }
+
+  boolean skips(String name) {
+    return skipped.contains(name) || skipped.contains(place.urlOf(name));
+  }
+
+  /** Returns whether a column came by ADD COLUMN. */
+  boolean isAdded(int column) {
+    return source.defaults().stream()
+        .anyMatch(each -> each.column() == column && each.earlier() != null);
+  }
+}
