@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.plan.source.FileCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.session.SourceChecks;
@@ -34,6 +35,7 @@ abstract class GatewayFixture {
             new SourceChecks(
                 source -> validate((Relation.Source) source),
                 (source, _) -> source,
+                FileCopies.NONE,
                 Thread::startVirtualThread),
             this::feedNanos);
     client = connect();

@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.plan.source.FileCopies;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -159,7 +160,7 @@ final class WireTarget {
         QueryMemory.DETACHED,
         SUBSCRIPTIONS,
         loop,
-        new SourceChecks(_ -> {}, (source, _) -> source, Runnable::run));
+        new SourceChecks(_ -> {}, (source, _) -> source, FileCopies.NONE, Runnable::run));
   }
 
   private static List<String> messages(ByteBuf received) {

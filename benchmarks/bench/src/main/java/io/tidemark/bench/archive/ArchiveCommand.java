@@ -1,5 +1,7 @@
 package io.tidemark.bench.archive;
 
+import java.util.Locale;
+import java.util.ArrayList;
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
@@ -28,16 +30,20 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The benchmark of a backfill from an archive. */
+/** The benchmark of backfills from an archive and from files. */
 @Command(
     name = "archive",
     description =
-        "Archives a backlog of orders, and backfills a view from that and from Kafka in turns.",
-    footer = "Exits with 1 if the two views differ, or lack an event.",
+        "Archives a backlog of orders, and backfills a view from that, from Kafka and from Parquet files in turns.",
+    footer = "Exits with 1 if the views differ, or lack an event.",
     sortOptions = false)
 public final class ArchiveCommand implements Callable<Integer> {
   private static final String KEPT = "orders";
   private static final String GONE = "old_orders";
+  private static final String FILED = "filed_orders";
+
+  /** No view has read it yet, so its rows have to be checked in all columns. */
+  private static final String UNREAD = "unread_orders";
 
   @Option(
       names = "--events",
@@ -77,43 +83,23 @@ public final class ArchiveCommand implements Callable<Integer> {
               .orElseThrow();
       long count =
           Backlog.write(testbed.brokers(), List.of(orders, new Renamed(GONE, orders))).events() / 2;
+      OrderFiles.write(orders, testbed.dir().resolve(FILED));
       try (Connection sql = testbed.gateways().getFirst().connect(Duration.ofHours(1))) {
-        for (String source : List.of(KEPT, GONE)) {
-          var _ =
-              Scripts.value(
-                  sql, Scripts.sources(testbed.brokers()).getFirst().replace(KEPT, source));
+        for (String source : List.of(KEPT, GONE, FILED)) {
+          create(sql, source, testbed);
           var _ =
               Scripts.value(
                   sql,
                   "CREATE MATERIALIZED VIEW live_%s AS SELECT count(*) FROM %1$s"
                       .formatted(source));
         }
-        time(
-            "Archiving",
-            testbed,
-            count,
-            () -> archive(sql, testbed.archives().orElseThrow(), count));
+        System.out.printf(
+            "Archiving: %s%n",
+            time(testbed, count, () -> archive(sql, testbed.archives().orElseThrow(), count))
+                .describe());
         System.out.println(Archives.describe(sql, testbed.brokers()));
         expire(testbed.brokers(), orders.partitions());
-        Set<String> results = new HashSet<>();
-        for (int round = 0; round < rounds; round++) {
-          for (String source : List.of(KEPT, GONE)) {
-            time(
-                source.equals(KEPT) ? "From Kafka" : "From the archive",
-                testbed,
-                count,
-                () ->
-                    Scripts.value(
-                        sql,
-                        "CREATE MATERIALIZED VIEW again AS SELECT country, count(*) AS n, sum(quantity * unit_price) AS total FROM %s GROUP BY 1"
-                            .formatted(source)));
-            results.add(
-                Scripts.value(
-                    sql,
-                    "SELECT sum(n) || ' ' || string_agg(country || total, ' ' ORDER BY country) FROM again"));
-            var _ = Scripts.value(sql, "DROP MATERIALIZED VIEW again");
-          }
-        }
+        Set<String> results = backfill(testbed, sql, count);
         boolean isRight =
             results.size() == 1 && results.stream().allMatch(each -> each.startsWith(count + " "));
         System.out.println(
@@ -121,6 +107,54 @@ public final class ArchiveCommand implements Callable<Integer> {
         return isRight ? 0 : 1;
       }
     }
+  }
+
+  private static void create(Connection sql, String source, Testbed testbed) throws SQLException {
+    String ofTopic = Scripts.sources(testbed.brokers()).getFirst().replace(KEPT, source);
+    var _ =
+        Scripts.value(
+            sql,
+            source.equals(KEPT) || source.equals(GONE)
+                ? ofTopic
+                : "%s WITH (connector = 'files', url = 'file://%s')"
+                    .formatted(
+                        ofTopic.substring(0, ofTopic.lastIndexOf("WITH")),
+                        testbed.dir().resolve(FILED).toAbsolutePath()));
+  }
+
+  /** Prints each round's figures, and returns the views' distinct contents. */
+  private Set<String> backfill(Testbed testbed, Connection sql, long count) throws Exception {
+    System.out.println(
+        "Seconds, CPU seconds and a live table's worst age, from Kafka | the archive | files | files that are new");
+    Set<String> results = new HashSet<>();
+    try (LiveTable live = new LiveTable(testbed.gateways().getFirst())) {
+      for (int round = 0; round < rounds; round++) {
+        create(sql, UNREAD, testbed);
+        List<String> figures = new ArrayList<>();
+        for (String source : List.of(KEPT, GONE, FILED, UNREAD)) {
+          String view =
+              "CREATE MATERIALIZED VIEW again AS SELECT country, count(*) AS n, sum(quantity * unit_price) AS total FROM %s GROUP BY 1"
+                  .formatted(source);
+          var _ = live.takeWorstSeconds();
+          Effort effort = time(testbed, count, () -> Scripts.value(sql, view));
+          figures.add(
+              String.format(
+                  Locale.ROOT,
+                  "%.2f %.1f %.1f",
+                  effort.seconds(),
+                  effort.cpuSeconds(),
+                  live.takeWorstSeconds()));
+          results.add(
+              Scripts.value(
+                  sql,
+                  "SELECT sum(n) || ' ' || string_agg(country || total, ' ' ORDER BY country) FROM again"));
+          var _ = Scripts.value(sql, "DROP MATERIALIZED VIEW again");
+        }
+        System.out.println(String.join(" | ", figures));
+        var _ = Scripts.value(sql, "DROP SOURCE " + UNREAD);
+      }
+    }
+    return results;
   }
 
   private static String archive(Connection sql, Archives archives, long count)
@@ -154,16 +188,13 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
   }
 
-  private static void time(String what, Testbed testbed, long count, Callable<?> work)
-      throws Exception {
+  private static Effort time(Testbed testbed, long count, Callable<?> work) throws Exception {
     double cpuSeconds = testbed.engineUsage().cpuSeconds();
     long startNanos = System.nanoTime();
     var _ = work.call();
-    Effort effort =
-        new Effort(
-            count,
-            (System.nanoTime() - startNanos) / 1e9,
-            testbed.engineUsage().cpuSeconds() - cpuSeconds);
-    System.out.printf("%-17s%s%n", what, effort.describe());
+    return new Effort(
+        count,
+        (System.nanoTime() - startNanos) / 1e9,
+        testbed.engineUsage().cpuSeconds() - cpuSeconds);
   }
 }

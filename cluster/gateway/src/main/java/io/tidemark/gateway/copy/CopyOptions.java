@@ -114,6 +114,8 @@ public record CopyOptions(
       case "csv" -> Format.CSV;
       case "text" -> Format.TEXT;
       case "binary" -> Format.BINARY;
+      case "parquet" ->
+          throw SqlException.unsupported("FORMAT parquet without an s3:// or file:// URL");
       default -> throw invalid("COPY format \"" + format + "\" not recognized");
     };
   }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
@@ -53,6 +54,9 @@ public final class Executions {
                   session, planning, SessionCalls.withReadings(session, planning, parameters)),
               true);
       case Statement.Query _ -> SessionCalls.start(session, planning, parameters);
+      case Statement.CopyOut copy when copy.options().containsKey(BackupDefinition.URL) ->
+          new Exporting(
+              session, planning, copy, SessionCalls.withReadings(session, planning, parameters));
       case Statement.CopyOut copy -> {
         CopyWriter writer =
             new CopyWriter(

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.PendingDdl;
@@ -91,6 +92,15 @@ final class Privileges {
         : plan.statement() instanceof Statement.Insert insert
             && Rels.scanned(insert.rows()).contains(SystemRelations.SESSIONS.id())) {
       judge.requireAdministrator("see other sessions");
+    }
+    String url =
+        switch (plan.statement()) {
+          case Statement.CopyIn copy -> copy.options().get(BackupDefinition.URL);
+          case Statement.CopyOut copy -> copy.options().get(BackupDefinition.URL);
+          default -> null;
+        };
+    if (url != null && !url.startsWith("s3://")) {
+      judge.requireAdministrator("name the nodes' folders");
     }
     for (SessionCall call : plan.calls()) {
       if (!isForEverybody(call)) {

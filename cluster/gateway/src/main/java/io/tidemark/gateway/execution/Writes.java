@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.SourceChecks;
+import java.util.List;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -81,13 +84,24 @@ final class Writes {
 
   static Execution copyIn(Session session, Planning planning, Statement.CopyIn copy) {
     checkWritable(session);
-    CopyOptions options = CopyOptions.of(copy.options());
     Catalog catalog = session.transaction().catalogForWrites(planning.snapshot());
     Relation.Table table = (Relation.Table) catalog.get(copy.table());
     session.transaction().keep(planning.snapshot());
     session.transaction().claims().add(session.actor(), planning.plan().needs());
     Transaction writes = session.transaction().writes();
     Zone zone = session.variables().current().zone();
+    if (copy.options().containsKey(BackupDefinition.URL)) {
+      SourceChecks connectors = session.services().sourceChecks();
+      // A file may lack any column.
+      List<Vector> defaults =
+          Defaults.of(table, List.of(), planning.snapshot()::checkedTimeMicros, zone);
+      return new Importing(
+          connectors.files().read(copy.options(), table.columns(), copy.columns(), defaults),
+          connectors.executor(),
+          table,
+          writes);
+    }
+    CopyOptions options = CopyOptions.of(copy.options());
     CopiedRows rows =
         new CopiedRows(
             table,

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.source.FileCopies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.plan.catalog.Relation;
@@ -11,16 +12,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the connectors say about DDL on sources and sinks.
+ * What the connectors say about DDL on sources and sinks, and do for COPY.
  *
  * @param validate throws if a source's or a sink's options are wrong
  * @param completeColumns returns a source with what only its connector knows of the new columns,
  *     which begin at the given position
- * @param executor runs both, which may block
+ * @param executor runs their calls, which may block
  */
 public record SourceChecks(
     Consumer<Relation> validate,
     BiFunction<Relation.Source, Integer, Relation.Source> completeColumns,
+    FileCopies files,
     Executor executor) {
   /** Returns the DDL as it is to be committed, or fails. */
   CompletableFuture<Statement.Ddl> apply(Statement.Ddl ddl) {

@@ -121,6 +121,7 @@ public final class Node implements AutoCloseable {
                   new SourceChecks(
                       StandardConnectors::validate,
                       KafkaSource::withRenamedFields,
+                      connectors.fileCopies(),
                       Thread::startVirtualThread)));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
       gateway

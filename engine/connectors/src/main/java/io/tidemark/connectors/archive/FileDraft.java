@@ -30,7 +30,7 @@ final class FileDraft {
   private final int partition;
   private final long nowMillis;
   private final boolean followsTopic;
-  private final ColumnFiller[] columns = out.columns();
+  private final ColumnFiller[] columns = ColumnFiller.allOf(out);
   private long newestMillis = Long.MIN_VALUE;
 
   // Of the open group.
@@ -166,7 +166,7 @@ final class FileDraft {
   }
 
   private void endGroup() {
-    out.endGroup(rows);
+    ColumnFiller.endGroup(out, columns, rows);
     ByteBuffer written = out.written();
     int start = groups.isEmpty() ? 0 : groups.getLast().endByte();
     groups.add(

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.files;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import io.tidemark.plan.catalog.FilePlace;
@@ -38,6 +39,26 @@ record FileFolder(FilePlace place, ObjectStore store) {
         });
     files.sort(Comparator.comparing(ObjectStore.Version::name));
     return files;
+  }
+
+  /** Returns whether there is no object at all, of any name. */
+  boolean isEmpty() {
+    AtomicBoolean isEmpty = new AtomicBoolean(true);
+    try {
+      store.walk(
+          place.name(),
+          object -> {
+            isEmpty.set(false);
+            // There may be millions.
+            throw ObjectStoreFailure.loss(object.name());
+          });
+    } catch (ObjectStoreFailure e) {
+      // The other loss is that of a folder that is yet to be made.
+      if (!e.isLoss()) {
+        throw e;
+      }
+    }
+    return isEmpty.get();
   }
 
   void checkCount(int files) {

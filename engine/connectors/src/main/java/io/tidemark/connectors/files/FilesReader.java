@@ -1,5 +1,7 @@
 package io.tidemark.connectors.files;
 
+import java.util.concurrent.ExecutionException;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.PagesTooLarge;
 import java.util.ArrayList;
@@ -327,20 +329,23 @@ final class FilesReader implements SourceReader {
     return true;
   }
 
+  /** The groups of one file are read side by side, and wait for one read of its footer. */
   private FileColumns open(FoundFile file, LongConsumer memory) {
-    FileColumns known = footers.getIfPresent(file);
-    if (known != null) {
-      return known;
+    try {
+      return file.groupRows().length > 1
+          ? footers.get(file, () -> readFooter(file, memory))
+          : readFooter(file, memory);
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      throw (RuntimeException) requireNonNull(e.getCause());
     }
+  }
+
+  private FileColumns readFooter(FoundFile file, LongConsumer memory) {
     ParquetInput input = folder.open(file.object(), memory);
     if (input.checksum() != file.checksum()) {
       throw ObjectStoreFailure.loss(source.place().urlOf(file.name()) + " has changed");
     }
-    FileColumns columns = new FileColumns(input, source.shape());
-    if (file.groupRows().length > 1) {
-      footers.put(file, columns);
-    }
-    return columns;
+    return new FileColumns(input, source.shape());
   }
 
   private void unload(Partition partition) {

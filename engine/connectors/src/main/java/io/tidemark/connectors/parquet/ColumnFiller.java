@@ -44,7 +44,27 @@ public final class ColumnFiller {
   private byte[] bytes = new byte[0];
   private int size;
 
-  ColumnFiller(ColumnDescriptor column, PageWriter pages) {
+  /** Returns one for each of a file's columns, in their order. */
+  public static ColumnFiller[] allOf(ParquetOutput file) {
+    return file.schema.getColumns().stream()
+        .map(column -> new ColumnFiller(column, file.pages().getPageWriter(column)))
+        .toArray(ColumnFiller[]::new);
+  }
+
+  /** Ends a file's group of at least one row. Columns that have got fewer end with nulls. */
+  public static void endGroup(ParquetOutput file, ColumnFiller[] columns, int rows) {
+    for (ColumnFiller each : columns) {
+      each.padTo(rows);
+      each.writePage();
+    }
+    file.endGroup(rows);
+    for (ColumnFiller each : columns) {
+      each.pages = file.pages().getPageWriter(each.column);
+      each.groupRows = 0;
+    }
+  }
+
+  private ColumnFiller(ColumnDescriptor column, PageWriter pages) {
     this.column = column;
     this.pages = pages;
     defined = (byte) column.getMaxDefinitionLevel();
@@ -99,14 +119,8 @@ public final class ColumnFiller {
     }
   }
 
-  /** Begins another group. */
-  void goOnIn(PageWriter next) {
-    pages = next;
-    groupRows = 0;
-  }
-
   /** Ends the page, which must have an entry. */
-  void writePage() {
+  private void writePage() {
     Statistics<?> statistics = Statistics.createStats(column.getPrimitiveType());
     statistics.incrementNumNulls(entries - values);
     int rows = entries;

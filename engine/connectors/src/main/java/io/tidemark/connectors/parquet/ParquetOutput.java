@@ -1,5 +1,6 @@
 package io.tidemark.connectors.parquet;
 
+import org.apache.parquet.column.page.PageWriteStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,15 +19,14 @@ import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
 
 /**
- * One Parquet file that is written in memory, a group of rows at a time. The caller fills its
- * columns directly. One thread uses it at a time.
+ * One Parquet file that is written in memory, a group of rows at a time.
+ * One thread uses it at a time.
  */
 public final class ParquetOutput {
-  private final MessageType schema;
+  final MessageType schema;
   private final Bytes bytes = new Bytes();
   private final Compressor compressor = new Compressor();
   private final ParquetFileWriter file;
-  private final ColumnFiller[] columns;
   private ColumnChunkPageWriteStore pages;
 
   public ParquetOutput(MessageType schema) {
@@ -47,10 +47,6 @@ public final class ParquetOutput {
       throw new UncheckedIOException(e);
     }
     pages = newPages();
-    columns =
-        schema.getColumns().stream()
-            .map(column -> new ColumnFiller(column, pages.getPageWriter(column)))
-            .toArray(ColumnFiller[]::new);
   }
 
   /** Chooses another codec than LZ4, before any column has an entry. */
@@ -58,17 +54,13 @@ public final class ParquetOutput {
     compressor.codec = codec;
   }
 
-  /** Returns the schema's columns, in its order. */
-  public ColumnFiller[] columns() {
-    return columns.clone();
+  /** Returns where the pages of the open group go. */
+  PageWriteStore pages() {
+    return pages;
   }
 
-  /** Ends a group of at least one row. Columns that have got fewer end with nulls. */
-  public void endGroup(int rows) {
-    for (ColumnFiller column : columns) {
-      column.padTo(rows);
-      column.writePage();
-    }
+  /** Ends a group of at least one row, whose pages have all been written. */
+  void endGroup(int rows) {
     try {
       file.startBlock(rows);
       pages.flushToFileWriter(file);
@@ -77,9 +69,6 @@ public final class ParquetOutput {
       throw new UncheckedIOException(e);
     }
     pages = newPages();
-    for (int i = 0; i < columns.length; i++) {
-      columns[i].goOnIn(pages.getPageWriter(schema.getColumns().get(i)));
-    }
   }
 
   /** Lends out the file up to the end of the last group. */

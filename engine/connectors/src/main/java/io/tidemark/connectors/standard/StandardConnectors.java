@@ -1,5 +1,7 @@
 package io.tidemark.connectors.standard;
 
+import io.tidemark.connectors.files.ParquetCopies;
+import io.tidemark.plan.source.FileCopies;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.connectors.files.FilesSource;
 import io.tidemark.connectors.Archivist;
@@ -90,6 +92,10 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
           .map(reason -> new SqlException(e.state(), e.getMessage() + "; " + reason))
           .orElse(e);
     }
+  }
+
+  public FileCopies fileCopies() {
+    return new ParquetCopies(surroundings);
   }
 
   @Override

@@ -172,7 +172,7 @@ copy
       'with'? ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*)
   ;
 
-copyOption: label (optionValue | star='*' | nameList)?;
+copyOption: label ('='? optionValue | star='*' | nameList)?;
 
 legacyCopyOption
   : key=('binary' | 'csv' | 'header')

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -22,8 +23,12 @@ final class CopyBinder {
   private CopyBinder() {}
 
   static Statement bind(CopyContext copy, String script, Binding binding) {
-    if (copy.STRING() != null) {
-      throw SqlException.unsupported("COPY with a file or program on the server");
+    if (copy.STRING() != null
+        && (copy.program != null
+            || copy.subscribe() != null
+            || !copy.STRING().getText().contains("://"))) {
+      throw SqlException.unsupported(
+          "COPY with a file or program on the server, except Parquet at an s3:// or file:// URL,");
     }
     Map<String, String> options = options(copy);
     boolean reads = copy.direction.getText().equals("to");
@@ -56,6 +61,9 @@ final class CopyBinder {
 
   private static Map<String, String> options(CopyContext copy) {
     Options options = new Options();
+    if (copy.STRING() != null) {
+      options.add(BackupDefinition.URL, copy.STRING().getText());
+    }
     if (copy.binary != null) {
       options.add("format", "binary");
     }
@@ -63,6 +71,9 @@ final class CopyBinder {
       String name = option.label().getText();
       if (option.star != null || option.nameList() != null) {
         throw SqlException.unsupported("the COPY option " + name);
+      }
+      if (name.equals(BackupDefinition.URL)) {
+        throw Errors.syntax("the URL of COPY follows FROM or TO");
       }
       options.add(name, option.optionValue() == null ? "true" : option.optionValue().getText());
     }

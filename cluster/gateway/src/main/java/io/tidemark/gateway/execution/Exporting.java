@@ -1,0 +1,93 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.types.Batch;
+import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.types.Column;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.plan.source.FileCopies;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.gateway.session.Planning;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.SourceChecks;
+import io.tidemark.types.SqlException;
+import io.tidemark.query.Cursor;
+import io.tidemark.query.Step;
+import io.tidemark.types.Vector;
+import io.tidemark.plan.catalog.Statement;
+
+/** COPY TO a URL: a cursor's rows, which go to files and not to the client. */
+final class Exporting implements Execution {
+  private final Cursor cursor;
+  private final FileCopies.Output output;
+  private final FileSteps steps;
+  private CompletableFuture<?> step = ClientFutures.NOW;
+  private boolean hasAllRows;
+  private @Nullable SqlException failure;
+  private long count;
+
+  Exporting(Session session, Planning planning, Statement.CopyOut copy, Vector[] parameters) {
+    SourceChecks connectors = session.services().sourceChecks();
+    Capacity.Account memory = session.services().capacity().newAccount();
+    List<Column> columns = copy.query().columns();
+    FileCopies.Output opened = connectors.files().write(copy.options(), columns, memory::set);
+    output = opened;
+    steps =
+        new FileSteps(
+            connectors.executor(),
+            () -> {
+              opened.close();
+              memory.clear();
+            });
+    // The store may take long over its first answer.
+    planning.holdEpoch();
+    cursor = Reads.open(session, planning, parameters);
+  }
+
+  @Override
+  public Step next() {
+    if (!step.isDone()) {
+      return new Step.Wait(step);
+    } else if (failure != null) {
+      throw failure;
+    }
+    try {
+      var _ = ClientFutures.result(step);
+      return hasAllRows ? Step.DONE : advance();
+    } catch (SqlException e) {
+      // A client that tries again must find the prefix empty.
+      failure = e;
+      step = steps.close();
+      return new Step.Wait(step);
+    }
+  }
+
+  private Step advance() {
+    switch (cursor.next()) {
+      case Step.Rows(Batch rows) -> {
+        count += rows.size();
+        step = steps.run(() -> output.add(rows));
+      }
+      case Step.Wait wait -> {
+        return wait;
+      }
+      case Step.Done _ -> {
+        hasAllRows = true;
+        step = steps.run(output::finish);
+      }
+    }
+    return new Step.Wait(step);
+  }
+
+  @Override
+  public String tag(long rowsSent) {
+    return "COPY " + count;
+  }
+
+  @Override
+  public void close() {
+    var _ = steps.close();
+    cursor.close();
+  }
+}

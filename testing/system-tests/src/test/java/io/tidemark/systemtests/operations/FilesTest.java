@@ -1,0 +1,279 @@
+package io.tidemark.systemtests.operations;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
+import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
+import static io.tidemark.systemtests.operations.ParquetRig.source;
+import static io.tidemark.systemtests.operations.ParquetRig.totals;
+import static io.tidemark.systemtests.operations.ParquetRig.totalsOf;
+import static io.tidemark.systemtests.operations.ParquetRig.write;
+import static io.tidemark.systemtests.operations.ParquetRig.writeIds;
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
+
+import io.tidemark.systemtests.recovery.Rows;
+import java.sql.Connection;
+
+/** Parquet files in folders, as sources and with COPY, on one node. */
+@Timeout(600)
+class FilesTest {
+  @TempDir static Path dir;
+  private static LocalCluster cluster;
+  private static Connection sql;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1));
+    sql = cluster.connect(0);
+    run(sql, "SET TimeZone = 'UTC'");
+    run(sql, "CREATE TABLE typed (%s)".formatted(ParquetRig.COLUMNS));
+    run(sql, "INSERT INTO typed VALUES " + ParquetRig.VALUES);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    sql.close();
+    cluster.close();
+  }
+
+  @Test
+  void allOfDuckDbsTypesCodecsAndVersionsGiveTheRowsThatInsertGives() throws Exception {
+    Path folder = dir.resolve("types");
+    List<String> expected = new ArrayList<>();
+    for (String codec : List.of("snappy", "gzip", "zstd", "lz4_raw", "uncompressed")) {
+      for (String version : List.of("v1", "v2")) {
+        write(
+            folder.resolve(codec + version + ".parquet"),
+            "FROM (VALUES %s) t(%s)".formatted(ParquetRig.VALUES, ParquetRig.NAMES),
+            ", COMPRESSION %s, PARQUET_VERSION %s".formatted(codec, version));
+        expected.addAll(Rows.of(sql, "TABLE typed"));
+      }
+    }
+    run(sql, source("typed_files", ParquetRig.COLUMNS, folder));
+    run(sql, "CREATE MATERIALIZED VIEW typed_view AS SELECT * FROM typed_files");
+    run(sql, "CREATE TABLE typed_copy (%s)".formatted(ParquetRig.COLUMNS));
+    run(sql, "COPY typed_copy FROM 'file://%s' WITH (FORMAT parquet)".formatted(folder));
+
+    assertThat(Rows.of(sql, "TABLE typed_view")).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(Rows.of(sql, "TABLE typed_copy")).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void allOfPyArrowsEncodingsGiveTheSameRows() throws Exception {
+    Path folder = Path.of(requireNonNull(getClass().getResource("/parquet")).toURI());
+    run(
+        sql,
+        source(
+            "arrow",
+            "way text, id int, small smallint, large numeric, flag boolean, ratio numeric(6, 2), single double precision,"
+                + " price numeric(12, 2), buyer_name text, ts timestamptz, day date, tags bigint[], doc jsonb",
+            folder));
+    run(sql, "CREATE MATERIALIZED VIEW arrows AS SELECT * FROM arrow");
+    String columns = "id, small, large, flag, ratio, single, price, buyer_name, ts, day, tags, doc";
+
+    assertThat(Rows.of(sql, "SELECT DISTINCT count(*) FROM arrows GROUP BY " + columns))
+        .containsExactly("6");
+    assertThat(run(sql, "SELECT count(*) FROM arrows")).isEqualTo("900");
+    assertThat(Rows.of(sql, "SELECT %s FROM arrows WHERE way = 'spark' AND id IN (3, 4, 143, 147)".formatted(columns)))
+        .containsExactly(
+            "143|null|null|null|null|null|null|null|null|null|null|null",
+            "147|77|18446744073709551468|t|18.38|36.75|98.47|ééé4|1865-03-05 00:00:00.147147+00|1865-03-05|{0,NULL,2}|{\"a\": 147, \"b\": []}",
+            "3|null|null|null|null|null|null|null|null|null|null|null",
+            "4|-66|18446744073709551611|f|0.50|1|-45.96|4|2021-10-13 00:00:00.004004+00|2021-10-13|{}|{\"a\": 4, \"b\": [{\"c\": \"0\"}]}");
+    assertFails(
+        sql,
+        "COPY typed (id) FROM 'file://%s/_brotli.parquet' (FORMAT parquet)".formatted(folder),
+        "55000",
+        "_brotli.parquet cannot be read: it is compressed with BROTLI");
+  }
+
+  @Test
+  void foldersAndDefaultsFillWhatFilesLackAndNewFilesAreFound() throws Exception {
+    Path folder = dir.resolve("hive");
+    duckDb(
+        "COPY (SELECT range AS \"Id\", date '2026-03-01' + (range %% 2)::int AS day, ['a/b c', NULL][range %% 2 + 1] AS shop, MAP {7: [range]} AS m FROM range(4)) TO '%s' (FORMAT parquet, PARTITION_BY (day, shop))"
+            .formatted(folder));
+    for (String hidden : List.of("_temporary/0.parquet", ".0.parquet", "notes.txt")) {
+      Files.createDirectories(folder.resolve(hidden).getParent());
+      Files.writeString(folder.resolve(hidden), "no Parquet");
+    }
+    run(sql, source("hive", "id bigint, day date, shop text, m jsonb, n int DEFAULT 9", folder));
+    run(sql, "CREATE MATERIALIZED VIEW shops AS SELECT * FROM hive");
+    assertThat(Rows.of(sql, "SELECT * FROM shops WHERE id < 2"))
+        .containsExactly("0|2026-03-01|a/b c|{\"7\": [0]}|9", "1|2026-03-02|null|{\"7\": [1]}|9");
+
+    writeIds(folder.resolve("0.parquet"), 4, 30_000);
+    run(sql, totals("hive_totals", "hive"));
+    assertThat(run(sql, "TABLE hive_totals")).isEqualTo(totalsOf(30_000));
+    writeIds(folder.resolve("day=2026-03-01/later.parquet"), 30_000, 30_010);
+    await(sql, "TABLE hive_totals", totalsOf(30_010));
+  }
+
+  @Test
+  void aValueThatDoesNotFitRejectsItsRowForAllViews() throws Exception {
+    Path folder = dir.resolve("misfits");
+    write(
+        folder.resolve("0.parquet"),
+        "SELECT range AS id, if(range = 5000, 3000000000, range) AS n, if(range = 7, 'a' || chr(0), 'a') AS t,"
+            + " if(range = 8, 'x', '1') AS extra FROM range(6000)",
+        "");
+    run(sql, source("misfits", "id bigint, n int, t text", folder));
+    run(sql, totals("first_totals", "misfits"));
+    run(sql, "ALTER SOURCE misfits ADD COLUMN extra int DEFAULT 100");
+    run(sql, "ALTER SOURCE misfits ALTER COLUMN n TYPE bigint");
+    run(sql, "CREATE MATERIALIZED VIEW extras AS SELECT count(n) || ' ' || sum(extra) FROM misfits");
+
+    assertThat(run(sql, "TABLE first_totals")).isEqualTo("5998 " + (6000 * 5999 / 2 - 5007));
+    assertThat(run(sql, "TABLE extras")).isEqualTo("5998 6097");
+    assertThat(Rows.of(sql, "SELECT payload, reason FROM tidemark.rejected_events WHERE source = 'misfits'"))
+        .hasSize(2)
+        .first()
+        .asString()
+        .startsWith("3000000000|column \"n\"")
+        .endsWith("misfits/0.parquet, row 5001)");
+    run(sql, "CREATE TABLE narrow (id bigint, n int)");
+    assertFails(sql, "COPY narrow FROM 'file://%s' (FORMAT parquet)".formatted(folder), "22003", "0.parquet, row 5001");
+    assertThat(run(sql, "SELECT count(*) FROM narrow")).isEqualTo("0");
+  }
+
+  @Test
+  void aFileThatChangesOrGoesFailsOnlyTheBackfillsThatNeedIt() throws Exception {
+    Path folder = dir.resolve("changing");
+    Path small = writeIds(folder.resolve("small.parquet"), 0, 100);
+    Path large = writeIds(folder.resolve("large.parquet"), 100, 30_000);
+    run(sql, source("changing", "id bigint", folder));
+    run(sql, totals("kept", "changing"));
+
+    byte[] bytes = Files.readAllBytes(small);
+    Files.delete(small);
+    assertFails(sql, totals("again", "changing"), "55000", "small.parquet is missing");
+    run(sql, totals("rest WITH (history = 'available')", "changing"));
+    assertThat(run(sql, "TABLE rest")).startsWith("29900 ");
+    bytes[20] ^= 1;
+    Files.write(small, bytes);
+    assertFails(sql, totals("again", "changing"), "55000", "small.parquet has changed");
+    bytes[20] ^= 1;
+    Files.write(small, bytes);
+
+    Path aside = Files.move(large, dir.resolve("aside"));
+    writeIds(large, 101, 30_001);
+    assertFails(sql, totals("again", "changing"), "55000", "large.parquet has changed");
+    writeIds(folder.resolve("new.parquet"), 30_000, 30_001);
+    await(sql, "TABLE kept", totalsOf(30_001));
+    Files.move(aside, large, StandardCopyOption.REPLACE_EXISTING);
+    run(sql, totals("again", "changing"));
+    assertThat(run(sql, "TABLE again")).isEqualTo(totalsOf(30_001));
+  }
+
+  @Test
+  void aDamagedOrForeignFileIsNamedAndCanBeMended() throws Exception {
+    Path folder = dir.resolve("damaged");
+    run(sql, source("damaged", "id bigint", folder));
+    String create = totals("mended", "damaged");
+    assertFails(sql, create, "55000", "damaged is missing");
+    writeIds(folder.resolve("0.parquet"), 0, 30_000);
+    Path bad = Files.writeString(folder.resolve("1.parquet"), "id\n1\n");
+    assertFails(sql, create, "55000", "1.parquet cannot be read: it does not end as a Parquet file");
+    write(bad, "SELECT 1 AS other", "");
+    assertFails(sql, create, "55000", "1.parquet has none of the columns");
+    damage(writeIds(bad, 30_000, 70_000));
+    assertFails(sql, create, "55000", "1.parquet cannot be read");
+    writeIds(bad, 30_000, 60_000);
+    run(sql, create);
+    assertThat(run(sql, "TABLE mended")).isEqualTo(totalsOf(60_000));
+
+    Path whole = writeIds(dir.resolve("whole"), 60_000, 90_000);
+    Files.move(damage(Files.copy(whole, dir.resolve("broken"))), folder.resolve("2.parquet"));
+    await(sql, "SELECT error LIKE '%2.parquet%' FROM tidemark.sources WHERE name = 'damaged'", "t");
+    Files.move(whole, folder.resolve("2.parquet"), StandardCopyOption.REPLACE_EXISTING);
+    await(sql, "TABLE mended", totalsOf(90_000));
+
+    Files.writeString(folder.resolve("3.parquet"), "");
+    run(sql, "ALTER SOURCE damaged SET (skip_files = '3.parquet')");
+    run(sql, totals("skipping", "damaged"));
+    assertThat(run(sql, "TABLE skipping")).isEqualTo(totalsOf(90_000));
+    Files.writeString(Files.createDirectory(folder.resolve("_delta_log")).resolve("0.json"), "{}");
+    assertFails(sql, totals("delta", "damaged"), "55000", "Delta Lake");
+  }
+
+  /** Overwrites the header of the first page. */
+  private static Path damage(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, 4, 30, (byte) -1);
+    return Files.write(file, bytes);
+  }
+
+  @Test
+  void aGroupOfRowsLargerThanTheHeapIsReadInParts() throws Exception {
+    Path folder = dir.resolve("wide");
+    write(folder.resolve("0.parquet"), "SELECT range AS id, repeat((range % 3)::text, 20000) AS t FROM range(60000)", ", STRING_DICTIONARY_PAGE_SIZE_LIMIT 1000000");
+    run(sql, source("wide", "t text", folder));
+    run(sql, "CREATE MATERIALIZED VIEW lengths AS SELECT sum(octet_length(t)) FROM wide");
+    assertThat(run(sql, "TABLE lengths")).isEqualTo("1200000000");
+  }
+
+  @Test
+  void anExportOpensInDuckDbAndComesBack() throws Exception {
+    Path file = dir.resolve("export/typed.parquet");
+    String export = "COPY typed TO 'file://%s' WITH (FORMAT parquet)".formatted(file);
+    run(sql, export);
+    run(sql, "CREATE TABLE back (%s)".formatted(ParquetRig.COLUMNS));
+    run(sql, "COPY back FROM 'file://%s' WITH (FORMAT parquet)".formatted(file));
+
+    assertThat(duckDb("SELECT count(*) FROM (FROM '%s' INTERSECT VALUES %s)".formatted(file, ParquetRig.VALUES)))
+        .isEqualTo("3");
+    assertThat(Rows.of(sql, "TABLE back")).isEqualTo(Rows.of(sql, "TABLE typed"));
+    assertFails(sql, export, "55000", "exists already");
+    run(sql, "COPY (SELECT id FROM typed WHERE false) TO 'file://%s/none' (FORMAT parquet)".formatted(dir));
+    assertThat(duckDb("SELECT count(id) FROM '%s/none/*.parquet'".formatted(dir))).isEqualTo("0");
+  }
+
+  @Test
+  void aLargeExportHasSeveralFilesAndOneThatFailsLeavesNone() throws Exception {
+    Path folder = dir.resolve("many");
+    String export =
+        "COPY (SELECT id, md5(id::text) || md5(id || 'x') AS note, %s AS price FROM generate_series(0, 399999) id) TO 'file://"
+            + folder
+            + "/' WITH (FORMAT parquet)";
+    assertFails(sql, export.formatted("CASE WHEN id < 399999 THEN 0.25 ELSE 0.125 END"), "22003", "DECIMAL(38, 2)");
+    assertThat(folder).isEmptyDirectory();
+    run(sql, export.formatted("id * 0.25"));
+
+    assertThat(folder.toFile().list()).contains("_SUCCESS", "part-00001.parquet");
+    assertThat(duckDb("SELECT count(DISTINCT note) || ' ' || sum(price) FROM '%s/*.parquet'".formatted(folder)))
+        .isEqualTo("400000 19999950000.00");
+    assertFails(sql, export.formatted("1"), "55000", "is not empty");
+    run(sql, "CREATE TABLE prices (id bigint PRIMARY KEY, price numeric, kind text DEFAULT 'x')");
+    run(sql, "COPY prices FROM 'file://%s' WITH (FORMAT parquet)".formatted(folder));
+    assertThat(run(sql, "SELECT count(kind) || ' ' || sum(price) FROM prices")).isEqualTo("400000 19999950000.00");
+  }
+
+  @Test
+  void onlyAdministratorsNameTheNodesFolders() throws Exception {
+    run(sql, "CREATE ROLE loader; GRANT pg_create_source TO loader; GRANT ALL ON typed TO loader; GRANT CREATE ON SCHEMA public TO loader");
+    try (Connection other = cluster.connect(0)) {
+      run(other, "SET ROLE loader");
+      for (String statement :
+          List.of(
+              source("own", "id bigint", dir),
+              "COPY typed FROM 'file://%s' (FORMAT parquet)".formatted(dir),
+              "COPY typed TO 'file://%s/own' (FORMAT parquet)".formatted(dir))) {
+        assertFails(other, statement, "42501", "the nodes' folders");
+      }
+    }
+  }
+}
