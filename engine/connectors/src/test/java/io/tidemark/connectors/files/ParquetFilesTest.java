@@ -1,5 +1,36 @@
 package io.tidemark.connectors.files;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AutoClose;
+import io.tidemark.types.Batch;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import io.tidemark.types.Column;
+import io.tidemark.connectors.parquet.FileColumns;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.connectors.parquet.GroupRows;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.types.MemoryPool;
+import io.tidemark.connectors.MemoryStore;
+import io.tidemark.connectors.parquet.PagesTooLarge;
+import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.parquet.RowShape;
+import java.util.SplittableRandom;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import org.junit.jupiter.api.Test;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.connectors.json.ValueParser;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.types.Vector;
 import io.tidemark.connectors.parquet.DecodedRows;
 
