@@ -313,7 +313,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         schemaReviews.step();
         watch
             .amendments(proposer.history().newestCatalog(), state.history().latest())
-            .forEach(source -> proposer.define(proposer.history().newestCatalog().updating(source)));
+            .forEach(
+                source -> proposer.define(proposer.history().newestCatalog().updating(source)));
       }
     }
     switch (phase) {

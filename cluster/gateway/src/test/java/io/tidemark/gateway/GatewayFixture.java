@@ -1,10 +1,10 @@
 package io.tidemark.gateway;
 
-import io.tidemark.plan.source.FileCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.FileCopies;
 import io.tidemark.types.NodeMemory;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

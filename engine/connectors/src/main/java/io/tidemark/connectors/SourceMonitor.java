@@ -57,8 +57,8 @@ public interface SourceMonitor extends AutoCloseable {
     Relation.@Nullable Source amend(Relation.Source proposed, long[] committedOffsets);
 
     /**
-     * Returns whether its findings have all that was there at a wall time, so that a view can start.
-     * Otherwise it looks soon.
+     * Returns whether its findings have all that was there at a wall time, so that a view can
+     * start. Otherwise it looks soon.
      */
     boolean isWholeAsOf(long millis);
 

@@ -1,7 +1,7 @@
 package io.tidemark.runtime;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Objects that all nodes can reach, such as those under one prefix of an S3 bucket. A name has the

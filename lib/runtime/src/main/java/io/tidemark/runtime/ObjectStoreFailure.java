@@ -68,5 +68,4 @@ public final class ObjectStoreFailure extends RuntimeException {
   public String getMessage() {
     return String.valueOf(super.getMessage());
   }
-
 }

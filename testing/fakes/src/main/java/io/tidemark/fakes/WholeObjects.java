@@ -1,10 +1,10 @@
 package io.tidemark.fakes;
 
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
-import io.tidemark.runtime.ObjectStore;
-import java.util.Arrays;
 
 /** An object store that reads a part of an object by reading all of it. */
 public interface WholeObjects extends ObjectStore {

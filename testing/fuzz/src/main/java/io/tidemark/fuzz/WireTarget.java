@@ -1,6 +1,5 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.plan.source.FileCopies;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +21,7 @@ import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.gateway.wire.Readers;
 import io.tidemark.plan.rights.Password;
+import io.tidemark.plan.source.FileCopies;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.MemoryPool;

@@ -1,7 +1,5 @@
 package io.tidemark.bench.archive;
 
-import java.util.Locale;
-import java.util.ArrayList;
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
@@ -15,8 +13,10 @@ import io.tidemark.plan.catalog.Sink;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;

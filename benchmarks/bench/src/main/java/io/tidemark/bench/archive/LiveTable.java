@@ -1,14 +1,14 @@
 package io.tidemark.bench.archive;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.tidemark.bench.load.Scripts;
+import io.tidemark.bench.wire.Gateway;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
-import java.sql.SQLException;
 import java.util.concurrent.ScheduledExecutorService;
-import io.tidemark.bench.load.Scripts;
 import java.util.concurrent.TimeUnit;
-import java.sql.Connection;
-import io.tidemark.bench.wire.Gateway;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A table over a generated stream, whose age a client watches during the backfills. */
 final class LiveTable implements AutoCloseable {
@@ -25,7 +25,8 @@ final class LiveTable implements AutoCloseable {
             sql,
             "CREATE SOURCE ticks (ts TIMESTAMPTZ) WITH (connector = 'marketplace', stream = 'orders', start = %d, rate = 30000)"
                 .formatted(System.currentTimeMillis()));
-    var _ = Scripts.value(sql, "CREATE MATERIALIZED VIEW newest AS SELECT max(ts) AS ts FROM ticks");
+    var _ =
+        Scripts.value(sql, "CREATE MATERIALIZED VIEW newest AS SELECT max(ts) AS ts FROM ticks");
     var _ = timer.scheduleWithFixedDelay(this::look, 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
   }
 
@@ -37,7 +38,8 @@ final class LiveTable implements AutoCloseable {
   private void look() {
     long ageMillis;
     try {
-      String newest = Scripts.value(sql, "SELECT (extract(epoch FROM ts) * 1000)::bigint FROM newest");
+      String newest =
+          Scripts.value(sql, "SELECT (extract(epoch FROM ts) * 1000)::bigint FROM newest");
       ageMillis = newest.isEmpty() ? 0 : System.currentTimeMillis() - Long.parseLong(newest);
     } catch (SQLException e) {
       System.out.println("The live table was refused: " + e.getMessage());

@@ -1,17 +1,18 @@
 package io.tidemark.bench.archive;
 
-import java.io.BufferedOutputStream;
-import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.io.PrintStream;
-import java.sql.SQLException;
 import static java.util.Objects.requireNonNull;
-import java.sql.Connection;
-import java.sql.Statement;
+
 import io.tidemark.bench.backlog.Topic;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.stream.IntStream;
 
 /** Has DuckDB write a topic's orders as Parquet, with its defaults. */
 final class OrderFiles {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.builds;
 
-import java.util.stream.Stream;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether a build has to wait for its sources, may go on without them, or has to fail. */
@@ -90,7 +90,10 @@ final class BuildSources {
   boolean knowsLogs(Catalog catalog, Build build, SortedMap<RelationId, SourceProgress> sources) {
     long sinceMillis = askedMillis.merge(build.id(), clock.wallMillis(), Math::min);
     // Each listing is asked, so that they look side by side.
-    return listingsOf(catalog, build).filter(each -> !each.isWholeAsOf(sinceMillis)).toList().isEmpty()
+    return listingsOf(catalog, build)
+            .filter(each -> !each.isWholeAsOf(sinceMillis))
+            .toList()
+            .isEmpty()
         && directSources(catalog, build).stream()
             .allMatch(source ->
                 watch.finding(source) instanceof SourceMonitor.Found found

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -12,6 +10,7 @@ import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
@@ -19,6 +18,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

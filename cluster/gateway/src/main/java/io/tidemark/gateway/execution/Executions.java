@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.planning.Plan;
@@ -9,6 +8,7 @@ import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.planning.PreparedQuery;

@@ -1,21 +1,21 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.types.Batch;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.types.Column;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.plan.source.FileCopies;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.SourceChecks;
-import io.tidemark.types.SqlException;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.source.FileCopies;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
-import io.tidemark.plan.catalog.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** COPY TO a URL: a cursor's rows, which go to files and not to the client. */
 final class Exporting implements Execution {

@@ -3,8 +3,9 @@ package io.tidemark.gateway.execution;
 import io.tidemark.gateway.futures.ClientFutures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the calls of one COPY on its files, one after the other, on threads that may block. It
  * belongs to the session's event loop.

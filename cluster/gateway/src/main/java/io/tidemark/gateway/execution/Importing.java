@@ -1,14 +1,14 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.types.Batch;
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.query.Step;
+import io.tidemark.query.write.Transaction;
+import io.tidemark.types.Batch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.tidemark.plan.source.FileCopies;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.query.write.Transaction;
-import io.tidemark.query.Step;
 
 /** COPY FROM a URL. The next rows are decoded while the last are inserted. */
 final class Importing implements Execution {

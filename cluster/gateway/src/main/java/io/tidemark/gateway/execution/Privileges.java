@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.PendingDdl;
@@ -11,6 +10,7 @@ import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;

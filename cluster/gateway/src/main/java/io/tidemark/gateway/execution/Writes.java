@@ -1,15 +1,14 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.SourceChecks;
-import java.util.List;
-import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Returning;
@@ -24,6 +23,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.Zone;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;

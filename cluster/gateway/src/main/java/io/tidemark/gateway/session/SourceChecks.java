@@ -1,10 +1,10 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.source.FileCopies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.source.FileCopies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;

@@ -1,18 +1,19 @@
 package io.tidemark.connectors.files;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.parquet.DecodedRows;
+import io.tidemark.plan.source.RejectedOffsets.Verdict;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.tidemark.types.Batch;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.types.Vector;
-import static java.util.Objects.requireNonNull;
-import io.tidemark.plan.source.RejectedOffsets.Verdict;
 
 /** One lane's way of making a batch of the rows that a poll has claimed. */
 final class ClaimedRows {
@@ -52,7 +53,8 @@ final class ClaimedRows {
     for (Claim claim : claims) {
       DecodedRows slice = claim.slice;
       boolean mayBeRejected =
-          sink.isReplay() && !sink.hasAccepted(claim.partition, claim.from, claim.from + claim.count);
+          sink.isReplay()
+              && !sink.hasAccepted(claim.partition, claim.from, claim.from + claim.count);
       if (mayBeRejected || (slice != null && !slice.misfits().isEmpty())) {
         judge(claim, sink);
       } else {
@@ -71,7 +73,8 @@ final class ClaimedRows {
     for (int i = 0; i < claim.count; i++) {
       long offset = claim.from + i;
       Verdict verdict = sink.verdictOn(claim.partition, offset);
-      List<DecodedRows.Misfit> misfits = slice == null ? null : slice.misfits().get(claim.firstRow + i);
+      List<DecodedRows.Misfit> misfits =
+          slice == null ? null : slice.misfits().get(claim.firstRow + i);
       if (verdict != Verdict.REJECTED && misfits == null) {
         continue;
       }
@@ -122,7 +125,8 @@ final class ClaimedRows {
   }
 
   private SourceReader.Position positionOf(int row) {
-    int found = Collections.binarySearch(runs, new Run(row, 0, 0), Comparator.comparingInt(Run::row));
+    int found =
+        Collections.binarySearch(runs, new Run(row, 0, 0), Comparator.comparingInt(Run::row));
     Run run = runs.get(found >= 0 ? found : -found - 2);
     return new SourceReader.Position(run.partition, run.offset + row - run.row);
   }

@@ -1,15 +1,16 @@
 package io.tidemark.connectors.files;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.plan.catalog.FilePlace;
-import java.util.List;
-import java.util.function.LongConsumer;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.connectors.parquet.ParquetInput;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+
 /** The Parquet files under a URL. Its calls block, and throw {@link ObjectStoreFailure}s. */
 record FileFolder(FilePlace place, ObjectStore store) {
   /** They bound what a listing takes in memory, and a source's list in the catalog. */

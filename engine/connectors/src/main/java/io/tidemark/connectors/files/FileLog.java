@@ -1,30 +1,30 @@
 package io.tidemark.connectors.files;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.util.Collections;
-import java.util.Comparator;
-import io.tidemark.plan.source.FileList;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.tidemark.types.InvariantViolation;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStore;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.cache.CacheBuilder;
+import io.tidemark.plan.source.FileList;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.types.InvariantViolation;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's files as a log. Their groups of rows are dealt, in the order in which they were found,
@@ -133,7 +133,8 @@ final class FileLog {
   private static List<FoundFile> unpack(FileList list) {
     try (var in =
         new DataInputStream(
-            new BufferedInputStream(new ZstdInputStream(new ByteArrayInputStream(list.packed()))))) {
+            new BufferedInputStream(
+                new ZstdInputStream(new ByteArrayInputStream(list.packed()))))) {
       if (in.readByte() != FORMAT) {
         throw new InvariantViolation("a later release has written a source's list of files");
       }

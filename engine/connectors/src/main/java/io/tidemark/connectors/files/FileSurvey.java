@@ -1,31 +1,32 @@
 package io.tidemark.connectors.files;
 
+import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.parquet.FileColumns;
+import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.plan.source.FileList;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import io.tidemark.connectors.parquet.FileColumns;
-import io.tidemark.plan.source.FileList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStore;
-import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.Objects;
-import io.tidemark.connectors.parquet.ParquetInput;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
-import io.tidemark.connectors.SourceType;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Compares what lies under a source's URL with its list. One thread uses it at a time. */
 final class FileSurvey {
   /** A store takes tens of milliseconds for each footer. */
@@ -115,7 +116,9 @@ final class FileSurvey {
         .forEach(waiting::add);
     Runnable opener =
         () -> {
-          for (var next = waiting.poll(); next != null && !isOver.getAsBoolean(); next = waiting.poll()) {
+          for (var next = waiting.poll();
+              next != null && !isOver.getAsBoolean();
+              next = waiting.poll()) {
             open(next);
           }
         };

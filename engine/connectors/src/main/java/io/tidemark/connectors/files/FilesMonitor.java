@@ -1,17 +1,18 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.runtime.Clock;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import io.tidemark.plan.source.FileList;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.Objects;
 import io.tidemark.connectors.ProgressKeeper;
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.FileList;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds a source's files. A file becomes part of the log when the catalog lists it, so the log's
  * end is always known, and a store that is away holds no other source back. It belongs to the
@@ -171,7 +172,8 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
             && known.startedMillis >= millis
             && known.failure != null
             && !known.failure.isPassing()
-        ? "source %s cannot be read whole: %s".formatted(committed.name(), known.failure.getMessage())
+        ? "source %s cannot be read whole: %s"
+            .formatted(committed.name(), known.failure.getMessage())
         : null;
   }
 

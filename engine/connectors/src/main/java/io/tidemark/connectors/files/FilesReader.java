@@ -1,37 +1,38 @@
 package io.tidemark.connectors.files;
 
-import java.util.concurrent.ExecutionException;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.parquet.DecodedRows;
-import io.tidemark.connectors.parquet.PagesTooLarge;
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.tidemark.runtime.Clock;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.Optional;
+import io.tidemark.connectors.parquet.PagesTooLarge;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
-import java.util.SortedMap;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.SourceType;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import io.tidemark.plan.source.WantedColumns;
-import static java.util.Objects.requireNonNull;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of a source's files. A few pieces are decoded at a time, the earliest
@@ -246,16 +247,24 @@ final class FilesReader implements SourceReader {
     return claim;
   }
 
-  private ClaimedRows.Claim take(Partition partition, long count, @Nullable DecodedRows slice, Sink sink) {
+  private ClaimedRows.Claim take(
+      Partition partition, long count, @Nullable DecodedRows slice, Sink sink) {
     FileLog.Piece piece = pieceOf(partition);
     long from = partition.position;
     sink.claimed(partition.index, from + count - 1);
     partition.position += count;
     return new ClaimedRows.Claim(
-        partition.index, from, (int) count, piece, log.files.get(piece.file()), slice, partition.taken);
+        partition.index,
+        from,
+        (int) count,
+        piece,
+        log.files.get(piece.file()),
+        slice,
+        partition.taken);
   }
 
-  private void noteFailure(Partition partition, PieceLoad load, RuntimeException thrown, Sink sink) {
+  private void noteFailure(
+      Partition partition, PieceLoad load, RuntimeException thrown, Sink sink) {
     unload(partition);
     if (thrown instanceof PagesTooLarge) {
       expectedBytes = Math.max(expectedBytes, load.peakBytes());
@@ -278,7 +287,9 @@ final class FilesReader implements SourceReader {
 
   private static String describe(ObjectStoreFailure cause) {
     return cause.getMessage()
-        + (cause.isLoss() ? "; put the file back as it was, or name it in the option skip_files" : "");
+        + (cause.isLoss()
+            ? "; put the file back as it was, or name it in the option skip_files"
+            : "");
   }
 
   private void load(List<Partition> idle, Sink sink) {
@@ -322,7 +333,8 @@ final class FilesReader implements SourceReader {
             partition.position,
             checksAll,
             memory ->
-                GroupRows.open(open(file, memory), piece.group(), firstRow, wanted, checksAll, memory),
+                GroupRows.open(
+                    open(file, memory), piece.group(), firstRow, wanted, checksAll, memory),
             seat,
             () -> listener.run());
     loading.add(partition);

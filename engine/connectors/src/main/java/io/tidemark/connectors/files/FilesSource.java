@@ -1,31 +1,32 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.plan.catalog.BackupDefinition;
-import java.util.stream.Collectors;
-import io.tidemark.plan.catalog.ColumnDefault;
-import io.tidemark.connectors.decoding.DecodingRules;
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.catalog.FilePlace;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.plan.source.ReadingOption;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.connectors.parquet.RowShape;
-import java.util.Set;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
-import io.tidemark.types.SqlException;
-import java.util.stream.Stream;
-import io.tidemark.types.text.TextFormat;
+import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampUnits;
-import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.types.Vector;
+import io.tidemark.connectors.parquet.RowShape;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * A source that reads each Parquet file under a URL once.
  *

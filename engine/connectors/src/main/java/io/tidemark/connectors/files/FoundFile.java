@@ -1,8 +1,9 @@
 package io.tidemark.connectors.files;
 
-import java.util.Arrays;
-import io.tidemark.runtime.ObjectStore;
 import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.runtime.ObjectStore;
+import java.util.Arrays;
+
 /**
  * A file as its source found it.
  *

@@ -1,26 +1,30 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.types.Column;
-import io.tidemark.plan.source.FileCopies;
-import io.tidemark.plan.catalog.FilePlace;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.connectors.parquet.PagesTooLarge;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.parquet.PagesTooLarge;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.function.Supplier;
 import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** COPY from and to Parquet files. */
 public record ParquetCopies(SourceType.Surroundings surroundings) implements FileCopies {
   private static final String FORMAT = "format";
 
   @Override
   public Input read(
-      Map<String, String> options, List<Column> columns, List<Integer> given, List<Vector> defaults) {
+      Map<String, String> options,
+      List<Column> columns,
+      List<Integer> given,
+      List<Vector> defaults) {
     return new ParquetImport(
         folderOf(options), ReadingRoom.of(surroundings), columns, given, defaults);
   }

@@ -1,24 +1,26 @@
 package io.tidemark.connectors.files;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.tidemark.types.Batch;
-import io.tidemark.types.Column;
-import io.tidemark.plan.source.FileCopies;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStoreFailure;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.parquet.ParquetOutput;
 import io.tidemark.connectors.parquet.RowTable;
-import java.util.Set;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.TreeSet;
 import io.tidemark.types.Vector;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
 /**
  * Writes rows to one file, or to a prefix: numbered files, and last an empty one that says they are
  * complete. Each is made in memory, and appears whole.

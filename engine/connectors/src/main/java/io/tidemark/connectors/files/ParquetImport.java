@@ -1,24 +1,28 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.types.Batch;
-import java.util.BitSet;
-import io.tidemark.types.Column;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
-import io.tidemark.plan.source.FileCopies;
 import io.tidemark.connectors.parquet.GroupRows;
+import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.parquet.RowShape;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.Vector;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.ObjectStore;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.connectors.parquet.ParquetInput;
-import io.tidemark.connectors.parquet.RowShape;
-import io.tidemark.types.SqlException;
-import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.types.Vector;
-import static java.util.Objects.requireNonNull;
-/** Reads the files under a URL one after the other, and fails at the first value that does not fit. */
+
+/**
+ * Reads the files under a URL one after the other, and fails at the first value that does not fit.
+ */
 final class ParquetImport implements FileCopies.Input {
   private final FileFolder folder;
   private final ReadingRoom room;

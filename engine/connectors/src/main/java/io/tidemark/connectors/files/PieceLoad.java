@@ -1,14 +1,16 @@
 package io.tidemark.connectors.files;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.parquet.DecodedRows;
+import io.tidemark.connectors.parquet.GroupRows;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import io.tidemark.connectors.parquet.GroupRows;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The decoding of one piece, which runs a few slices ahead of the lanes on a thread that may block.
  * Safe from any thread.

@@ -1,14 +1,15 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.connectors.parquet.PagesTooLarge;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.LinkedHashSet;
-import java.util.function.LongConsumer;
-import io.tidemark.types.MemoryPool;
-import java.util.SequencedSet;
-import io.tidemark.connectors.SourceType;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.parquet.PagesTooLarge;
+import io.tidemark.types.MemoryPool;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
 /**
  * The memory in which a node reads files. Nobody knows how large a page is before coming to it. So
  * a reader that finds no room gives all of its own back and starts again later, except for the

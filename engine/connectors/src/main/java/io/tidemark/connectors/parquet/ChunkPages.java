@@ -1,8 +1,8 @@
 package io.tidemark.connectors.parquet;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -63,7 +63,8 @@ final class ChunkPages extends InputStream {
       CRC32 sum = new CRC32();
       sum.update(window, start, length);
       if ((int) sum.getValue() != header.crc) {
-        throw new IOException("the checksum of the page before byte %d is wrong".formatted(position + length));
+        throw new IOException(
+            "the checksum of the page before byte %d is wrong".formatted(position + length));
       }
     }
     int size = header.uncompressed_page_size;

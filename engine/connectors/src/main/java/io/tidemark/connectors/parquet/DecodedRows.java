@@ -1,10 +1,11 @@
 package io.tidemark.connectors.parquet;
 
+import io.tidemark.types.SqlState;
+import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.types.SqlState;
-import io.tidemark.types.Vector;
+
 /**
  * Some rows of a file. Nobody changes its vectors, which may share the file's pages.
  *

@@ -1,21 +1,22 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
-import io.tidemark.types.BytesVector;
-import java.util.stream.Collectors;
-import io.tidemark.types.Column;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.net.URLDecoder;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.types.SqlType;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.tidemark.types.Vector;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URLDecoder;
 import org.apache.parquet.schema.Type;
 
 /** Where each of some columns comes from in one file: a field, a folder's name, or its default. */

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -8,11 +8,11 @@ import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TextFormat;
-import io.tidemark.types.Utf8;
-import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.types.Vector;
 import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.Utf8;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
 
 /**
  * Gives values of one type a column's. Like types are converted in place. Any other value is read

@@ -1,34 +1,34 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.BitSet;
 import io.tidemark.types.BytesVector;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.LongConsumer;
 import io.tidemark.types.LongVector;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.ObjectVector;
-import java.util.SortedMap;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
-import java.util.TreeMap;
 import io.tidemark.types.Vector;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one group of rows in slices, and holds a page of each column at a time. Its calls block,
- * and throw an {@link ObjectStoreFailure} that names the file, or {@link PagesTooLarge}. It is then of no
- * further use.
+ * and throw an {@link ObjectStoreFailure} that names the file, or {@link PagesTooLarge}. It is then
+ * of no further use.
  */
 public final class GroupRows {
   /** A slice ends once one column's strings take so much. */
@@ -199,7 +199,8 @@ public final class GroupRows {
     }
     if (!isFlat(type)) {
       memory.accept(2L * SLICE_BYTES);
-      return new Nested(new NestedValues(type, readers), columns.fitting(SqlType.JSON, true, column));
+      return new Nested(
+          new NestedValues(type, readers), columns.fitting(SqlType.JSON, true, column));
     } else if (readers.size() > 1) {
       throw new IOException("it has two columns of the name " + type.getName());
     }

@@ -1,10 +1,11 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * Decodes Parquet's mix of runs and packed bits, which holds levels and a dictionary's indexes,
  * many values at a time.
@@ -30,7 +31,10 @@ final class HybridRuns {
 
   /** Takes a part of a page that has {@link ChunkPages#PADDING}. */
   HybridRuns(byte[] page, int start, int end, int width) throws IOException {
-    if (width < 0 || width > Integer.SIZE || end < start || end > page.length - ChunkPages.PADDING) {
+    if (width < 0
+        || width > Integer.SIZE
+        || end < start
+        || end > page.length - ChunkPages.PADDING) {
       throw new IOException("a page's levels or indexes are damaged");
     }
     this.page = page;

@@ -1,23 +1,25 @@
 package io.tidemark.connectors.parquet;
 
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
 import java.io.IOException;
 import java.util.function.LongConsumer;
-import io.tidemark.types.LongVector;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.Vector;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Walks one stored column of one group, a block of entries at a time. No block spans two pages. */
 final class LeafReader {
   static final int BLOCK_ENTRIES = 4096;
 
-  /** What the library keeps of each value of a page in the delta encodings, or a dictionary does. */
+  /**
+   * What the library keeps of each value of a page in the delta encodings, or a dictionary does.
+   */
   private static final int BYTES_PER_VALUE = 9;
 
   /** A row for each entry of the block, as {@link PageValues} has them. */
@@ -130,7 +132,8 @@ final class LeafReader {
     memory.accept(header.uncompressed_page_size + (long) BYTES_PER_VALUE * count);
     Vector words = PageValues.vectorFor(column);
     words.reset(count);
-    new PageValues(column, Encoding.PLAIN, pages.unpack(header), 0, count, null).read(words, scratch);
+    new PageValues(column, Encoding.PLAIN, pages.unpack(header), 0, count, null)
+        .read(words, scratch);
     dictionary = words;
   }
 

@@ -1,21 +1,23 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
-import java.time.LocalDate;
+import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TimesOfDay;
 import io.tidemark.types.Timestamps;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.util.Arrays;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -30,10 +32,11 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnot
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import io.tidemark.types.Interval;
-import io.tidemark.types.Vector;
+import org.jspecify.annotations.Nullable;
 
-/** What a stored column's values mean: the SQL type that is nearest to them, and how they get it. */
+/**
+ * What a stored column's values mean: the SQL type that is nearest to them, and how they get it.
+ */
 final class LeafType {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final long EARLIEST_MICROS =
@@ -184,7 +187,9 @@ final class LeafType {
     return switch (type.kind()) {
       case TIME -> TimesOfDay.of(type, micros);
       case DATE ->
-          Math.abs(value) == Integer.MAX_VALUE ? Timestamps.infinity(value) : Timestamps.date(value);
+          Math.abs(value) == Integer.MAX_VALUE
+              ? Timestamps.infinity(value)
+              : Timestamps.date(value);
       default ->
           Math.abs(value) == Long.MAX_VALUE
               ? Timestamps.infinity(value)

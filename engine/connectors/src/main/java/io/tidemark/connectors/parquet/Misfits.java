@@ -1,6 +1,7 @@
 package io.tidemark.connectors.parquet;
 
 import io.tidemark.types.SqlException;
+
 /** Hears of the values that do not fit a type. Each of them is left as a NULL. */
 interface Misfits {
   /**

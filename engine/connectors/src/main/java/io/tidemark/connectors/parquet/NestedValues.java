@@ -1,28 +1,29 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
+import io.tidemark.types.JsonParser;
+import io.tidemark.types.JsonWriter;
 import io.tidemark.types.LongVector;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.Vector;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.tidemark.types.text.TextFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.VariantLogicalTypeAnnotation;
 import org.apache.parquet.schema.Type;
-import io.tidemark.types.JsonParser;
-import io.tidemark.types.JsonWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the lists, maps and structs of one field together from its stored columns, as JSON. */
 final class NestedValues {
@@ -81,7 +82,8 @@ final class NestedValues {
     if (type.isPrimitive()) {
       leaves.add(new Leaf(readers.get(first), new LeafType(type.asPrimitiveType())));
     } else if (type.getLogicalTypeAnnotation() instanceof VariantLogicalTypeAnnotation) {
-      throw new IOException("its field %s is a VARIANT; write it as JSON".formatted(type.getName()));
+      throw new IOException(
+          "its field %s is a VARIANT; write it as JSON".formatted(type.getName()));
     } else {
       for (Type child : type.asGroupType().getFields()) {
         children.add(nodeOf(child, definition, repetition, readers));
@@ -175,7 +177,9 @@ final class NestedValues {
           writeEach(inner, '{', this::writeEntry, '}');
       case null, default -> {
         for (Node child : node.children) {
-          out.raw(child.first == inner.first ? "{" : ", ").string(child.type.getName().getBytes(UTF_8)).raw(": ");
+          out.raw(child.first == inner.first ? "{" : ", ")
+              .string(child.type.getName().getBytes(UTF_8))
+              .raw(": ");
           writeField(child);
         }
         out.raw('}');
@@ -230,7 +234,11 @@ final class NestedValues {
         out.raw(value, 0, value.length);
       }
       case TIMESTAMP, TIMESTAMPTZ ->
-          out.string(new String(value, UTF_8).replaceFirst(" ", "T").replace("+00", "+00:00").getBytes(UTF_8));
+          out.string(
+              new String(value, UTF_8)
+                  .replaceFirst(" ", "T")
+                  .replace("+00", "+00:00")
+                  .getBytes(UTF_8));
       default -> out.string(value);
     }
   }

@@ -1,14 +1,13 @@
 package io.tidemark.connectors.parquet;
 
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import io.tidemark.types.BytesVector;
-import java.io.IOException;
-import java.util.function.IntSupplier;
-import io.tidemark.types.LongVector;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tidemark.types.Vector;
+import java.util.function.IntSupplier;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -17,6 +16,7 @@ import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the values of one page, as they are stored: numbers, truths and the bits of floats into a
@@ -156,7 +156,9 @@ final class PageValues {
       }
       case FIXED_LEN_BYTE_ARRAY, INT96 -> {
         int length =
-            type == PrimitiveTypeName.INT96 ? INT96_BYTES : column.getPrimitiveType().getTypeLength();
+            type == PrimitiveTypeName.INT96
+                ? INT96_BYTES
+                : column.getPrimitiveType().getTypeLength();
         slice((BytesVector) into, () -> length);
       }
     }
@@ -179,7 +181,6 @@ final class PageValues {
     at += (int) bytes;
     return start;
   }
-
 
   private static void lookUp(Vector dictionary, int[] indexes, Vector into) {
     int count = into.size;

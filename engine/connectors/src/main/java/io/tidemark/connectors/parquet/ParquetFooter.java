@@ -1,10 +1,10 @@
 package io.tidemark.connectors.parquet;
 
-import org.apache.parquet.format.Util;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -38,7 +38,14 @@ public final class ParquetFooter {
             : 0;
     if (length <= TRAILER_BYTES) {
       throw new IOException(
-          end.length > magic.length && Arrays.equals(end, end.length - magic.length, end.length, ParquetFileWriter.EFMAGIC, 0, magic.length)
+          end.length > magic.length
+                  && Arrays.equals(
+                      end,
+                      end.length - magic.length,
+                      end.length,
+                      ParquetFileWriter.EFMAGIC,
+                      0,
+                      magic.length)
               ? "it is encrypted"
               : "it does not end as a Parquet file does");
     }

@@ -1,17 +1,17 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
-import java.util.zip.CRC32C;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.SqlException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file of any writer, whose footer has been read. Safe from any thread. */
 public final class ParquetInput {
@@ -31,7 +31,8 @@ public final class ParquetInput {
   private final int footerChecksum;
   private final byte @Nullable [] whole;
 
-  private ParquetInput(ObjectStore store, ObjectStore.Version object, String url, LongConsumer memory)
+  private ParquetInput(
+      ObjectStore store, ObjectStore.Version object, String url, LongConsumer memory)
       throws IOException {
     this.store = store;
     this.object = object;

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.parquet;
 
-import org.apache.parquet.column.page.PageWriteStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.Map;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.page.PageWriteStore;
 import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -19,8 +19,8 @@ import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
 
 /**
- * One Parquet file that is written in memory, a group of rows at a time.
- * One thread uses it at a time.
+ * One Parquet file that is written in memory, a group of rows at a time. One thread uses it at a
+ * time.
  */
 public final class ParquetOutput {
   final MessageType schema;

@@ -1,9 +1,10 @@
 package io.tidemark.connectors.parquet;
 
-import io.tidemark.types.Column;
-import java.util.List;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.types.Column;
 import io.tidemark.types.Vector;
+import java.util.List;
+
 /**
  * The columns that files are read into.
  *

@@ -1,24 +1,25 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.ArrayList;
 import io.tidemark.types.Batch;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;
-import java.math.RoundingMode;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
@@ -30,7 +31,6 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
-import io.tidemark.types.Vector;
 
 /** How SQL's rows are written to Parquet, in the encodings that all readers have. */
 public final class RowTable {
@@ -62,7 +62,9 @@ public final class RowTable {
       SqlType element = column.type().element();
       SqlType leaf = element == null ? column.type() : element;
       if (leaf.kind() == SqlType.Kind.NUMERIC
-          && (leaf.precision() == SqlType.ANY || leaf.precision() > MOST_DIGITS || leaf.scale() > leaf.precision())) {
+          && (leaf.precision() == SqlType.ANY
+              || leaf.precision() > MOST_DIGITS
+              || leaf.scale() > leaf.precision())) {
         int scale = greatestScale(first.column(fields.size()));
         leaf = SqlType.numeric(MOST_DIGITS, Math.min(scale, MOST_DIGITS));
       }
@@ -89,7 +91,8 @@ public final class RowTable {
   private static PrimitiveType leafOf(SqlType type, String name) {
     return switch (type.kind()) {
       case BOOLEAN -> Types.optional(PrimitiveTypeName.BOOLEAN).named(name);
-      case SMALLINT -> leaf(PrimitiveTypeName.INT32, LogicalTypeAnnotation.intType(Short.SIZE), name);
+      case SMALLINT ->
+          leaf(PrimitiveTypeName.INT32, LogicalTypeAnnotation.intType(Short.SIZE), name);
       case INTEGER -> Types.optional(PrimitiveTypeName.INT32).named(name);
       case BIGINT -> Types.optional(PrimitiveTypeName.INT64).named(name);
       case REAL -> Types.optional(PrimitiveTypeName.FLOAT).named(name);
@@ -101,7 +104,10 @@ public final class RowTable {
               name);
       case DATE -> leaf(PrimitiveTypeName.INT32, LogicalTypeAnnotation.dateType(), name);
       case TIME ->
-          leaf(PrimitiveTypeName.INT64, LogicalTypeAnnotation.timeType(false, TimeUnit.MICROS), name);
+          leaf(
+              PrimitiveTypeName.INT64,
+              LogicalTypeAnnotation.timeType(false, TimeUnit.MICROS),
+              name);
       case TIMESTAMP, TIMESTAMPTZ ->
           leaf(
               PrimitiveTypeName.INT64,
@@ -109,7 +115,8 @@ public final class RowTable {
                   type.kind() == SqlType.Kind.TIMESTAMPTZ, TimeUnit.MICROS),
               name);
       case BYTEA -> Types.optional(PrimitiveTypeName.BINARY).named(name);
-      case UUID -> leaf(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY, LogicalTypeAnnotation.uuidType(), name);
+      case UUID ->
+          leaf(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY, LogicalTypeAnnotation.uuidType(), name);
       case JSON, JSONB -> leaf(PrimitiveTypeName.BINARY, LogicalTypeAnnotation.jsonType(), name);
       case TEXT, VARCHAR, UNKNOWN, INTERVAL, ARRAY ->
           leaf(PrimitiveTypeName.BINARY, LogicalTypeAnnotation.stringType(), name);
@@ -146,7 +153,8 @@ public final class RowTable {
             .withStatisticsTruncateLength(ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH)
             .build()
             .newColumnWriteStore(schema, file.pages())) {
-      List<ColumnWriter> writers = schema.getColumns().stream().map(store::getColumnWriter).toList();
+      List<ColumnWriter> writers =
+          schema.getColumns().stream().map(store::getColumnWriter).toList();
       for (int row = 0; row < rows.size(); row++) {
         for (int column = 0; column < writers.size(); column++) {
           writeField(column, rows.column(column), row, writers.get(column));
@@ -188,7 +196,8 @@ public final class RowTable {
       case BIGINT, TIME -> out.write(number, repetition, definition);
       // The infinities are the greatest number and its negation, as in DuckDB.
       case DATE ->
-          out.write(Math.clamp(number, -Integer.MAX_VALUE, Integer.MAX_VALUE), repetition, definition);
+          out.write(
+              Math.clamp(number, -Integer.MAX_VALUE, Integer.MAX_VALUE), repetition, definition);
       case TIMESTAMP, TIMESTAMPTZ ->
           out.write(
               Timestamps.isFinite(number) ? number : Long.signum(number) * Long.MAX_VALUE,

@@ -1,9 +1,5 @@
 package io.tidemark.connectors.standard;
 
-import io.tidemark.connectors.files.ParquetCopies;
-import io.tidemark.plan.source.FileCopies;
-import io.tidemark.plan.catalog.FilePlace;
-import io.tidemark.connectors.files.FilesSource;
 import io.tidemark.connectors.Archivist;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.MirrorCheck;
@@ -14,17 +10,21 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveWork;
+import io.tidemark.connectors.files.FilesSource;
+import io.tidemark.connectors.files.ParquetCopies;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.connectors.sink.KafkaSink;
 import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.plan.source.FileCopies;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -114,7 +114,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     return SecretOptions.missingFrom(source.options())
-        .map(reason -> FilePlace.isReadBy(source) ? FilesSource.blind(reason) : TopicMonitor.blind(reason))
+        .map(reason ->
+            FilePlace.isReadBy(source) ? FilesSource.blind(reason) : TopicMonitor.blind(reason))
         .orElseGet(() -> noted(typeOf(source).monitor(surroundings)));
   }
 

@@ -1,38 +1,39 @@
 package io.tidemark.connectors.files;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.AutoClose;
-import io.tidemark.types.Batch;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import io.tidemark.types.Column;
-import io.tidemark.connectors.parquet.FileColumns;
-import io.tidemark.plan.source.FileCopies;
-import io.tidemark.plan.catalog.FilePlace;
-import io.tidemark.connectors.parquet.GroupRows;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.tidemark.types.MemoryPool;
-import io.tidemark.connectors.MemoryStore;
-import io.tidemark.connectors.parquet.PagesTooLarge;
-import io.tidemark.connectors.parquet.ParquetInput;
-import io.tidemark.connectors.RealSurroundings;
-import io.tidemark.connectors.parquet.RowShape;
-import java.util.SplittableRandom;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlType;
-import org.junit.jupiter.api.Test;
-import io.tidemark.types.text.TextFormat;
-import io.tidemark.connectors.json.ValueParser;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.types.Vector;
+
+import io.tidemark.connectors.MemoryStore;
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.parquet.DecodedRows;
+import io.tidemark.connectors.parquet.FileColumns;
+import io.tidemark.connectors.parquet.GroupRows;
+import io.tidemark.connectors.parquet.PagesTooLarge;
+import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.parquet.RowShape;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.source.FileCopies;
+import io.tidemark.types.Batch;
+import io.tidemark.types.Column;
+import io.tidemark.types.MemoryPool;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 class ParquetFilesTest {
   private static final Map<String, String> FILE =
@@ -54,10 +55,14 @@ class ParquetFilesTest {
   void noDamageChangesARowOrEscapesAsAnythingButAnErrorThatNamesTheFile() {
     List<String> rows = write(40);
     byte[] whole = requireNonNull(store.objects.get("0.parquet"));
-    int footer = whole.length - 8 - ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(whole.length - 8);
+    int footer =
+        whole.length
+            - 8
+            - ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(whole.length - 8);
     int refused = 0;
     for (int at = 0; at < whole.length; at++) {
-      for (byte[] damaged : List.of(flipped(whole, at, 1), flipped(whole, at, 0xFF), Arrays.copyOf(whole, at))) {
+      for (byte[] damaged :
+          List.of(flipped(whole, at, 1), flipped(whole, at, 0xFF), Arrays.copyOf(whole, at))) {
         store.objects.put("0.parquet", damaged);
         try {
           List<String> read = read();
@@ -132,8 +137,13 @@ class ParquetFilesTest {
   private int fetches(ParquetInput input, Column unwanted, boolean checksAll) {
     int before = store.calls.get();
     RowShape shape =
-        new RowShape(List.of(unwanted), List.of(TextFormat.parse(unwanted.type(), null)), ValueParser.DEFAULT);
-    var _ = GroupRows.open(new FileColumns(input, shape), 0, 0, new BitSet(), checksAll, _ -> {}).next();
+        new RowShape(
+            List.of(unwanted),
+            List.of(TextFormat.parse(unwanted.type(), null)),
+            ValueParser.DEFAULT);
+    var _ =
+        GroupRows.open(new FileColumns(input, shape), 0, 0, new BitSet(), checksAll, _ -> {})
+            .next();
     return store.calls.get() - before;
   }
 
@@ -148,8 +158,10 @@ class ParquetFilesTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int row = 0; row < count; row++) {
       TextFormat.parse(TYPES.get(0), "" + row, vectors[0]);
-      TextFormat.parse(TYPES.get(1), row % 5 == 0 ? null : Long.toHexString(random.nextLong()), vectors[1]);
-      TextFormat.parse(TYPES.get(2), row % 3 == 0 ? "{}" : "{1,NULL,%d}".formatted(row % 7), vectors[2]);
+      TextFormat.parse(
+          TYPES.get(1), row % 5 == 0 ? null : Long.toHexString(random.nextLong()), vectors[1]);
+      TextFormat.parse(
+          TYPES.get(2), row % 3 == 0 ? "{}" : "{1,NULL,%d}".formatted(row % 7), vectors[2]);
     }
     Batch batch = new Batch(vectors, count);
     try (FileCopies.Output out = copies.write(FILE, COLUMNS, _ -> {})) {

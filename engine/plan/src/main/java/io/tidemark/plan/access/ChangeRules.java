@@ -1,10 +1,10 @@
 package io.tidemark.plan.access;
 
-import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;

@@ -1,10 +1,12 @@
 package io.tidemark.plan.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Where the files of a source or a COPY lie. The options are a backup's.
  *

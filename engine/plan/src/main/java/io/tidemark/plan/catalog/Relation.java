@@ -1,6 +1,5 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.plan.source.FileList;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.soabase.recordbuilder.core.RecordBuilder;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.source.FileList;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;

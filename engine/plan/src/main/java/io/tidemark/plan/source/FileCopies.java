@@ -2,12 +2,12 @@ package io.tidemark.plan.source;
 
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What COPY does with files. Opening checks the options, and contacts nobody. All other calls may
@@ -19,7 +19,10 @@ public interface FileCopies {
       new FileCopies() {
         @Override
         public Input read(
-            Map<String, String> options, List<Column> all, List<Integer> given, List<Vector> defaults) {
+            Map<String, String> options,
+            List<Column> all,
+            List<Integer> given,
+            List<Vector> defaults) {
           throw SqlException.unsupported("COPY from a URL");
         }
 
@@ -37,7 +40,10 @@ public interface FileCopies {
    * @param defaults a vector of one row for each column
    */
   Input read(
-      Map<String, String> options, List<Column> columns, List<Integer> given, List<Vector> defaults);
+      Map<String, String> options,
+      List<Column> columns,
+      List<Integer> given,
+      List<Vector> defaults);
 
   /**
    * Opens an export.

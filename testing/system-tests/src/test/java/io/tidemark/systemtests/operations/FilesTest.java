@@ -1,20 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
 import static io.tidemark.systemtests.operations.ParquetRig.source;
@@ -24,9 +9,24 @@ import static io.tidemark.systemtests.operations.ParquetRig.write;
 import static io.tidemark.systemtests.operations.ParquetRig.writeIds;
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Parquet files in folders, as sources and with COPY, on one node. */
 @Timeout(600)
@@ -88,7 +88,11 @@ class FilesTest {
     assertThat(Rows.of(sql, "SELECT DISTINCT count(*) FROM arrows GROUP BY " + columns))
         .containsExactly("6");
     assertThat(run(sql, "SELECT count(*) FROM arrows")).isEqualTo("900");
-    assertThat(Rows.of(sql, "SELECT %s FROM arrows WHERE way = 'spark' AND id IN (3, 4, 143, 147)".formatted(columns)))
+    assertThat(
+            Rows.of(
+                sql,
+                "SELECT %s FROM arrows WHERE way = 'spark' AND id IN (3, 4, 143, 147)"
+                    .formatted(columns)))
         .containsExactly(
             "143|null|null|null|null|null|null|null|null|null|null|null",
             "147|77|18446744073709551468|t|18.38|36.75|98.47|ééé4|1865-03-05 00:00:00.147147+00|1865-03-05|{0,NULL,2}|{\"a\": 147, \"b\": []}",
@@ -135,18 +139,27 @@ class FilesTest {
     run(sql, totals("first_totals", "misfits"));
     run(sql, "ALTER SOURCE misfits ADD COLUMN extra int DEFAULT 100");
     run(sql, "ALTER SOURCE misfits ALTER COLUMN n TYPE bigint");
-    run(sql, "CREATE MATERIALIZED VIEW extras AS SELECT count(n) || ' ' || sum(extra) FROM misfits");
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW extras AS SELECT count(n) || ' ' || sum(extra) FROM misfits");
 
     assertThat(run(sql, "TABLE first_totals")).isEqualTo("5998 " + (6000 * 5999 / 2 - 5007));
     assertThat(run(sql, "TABLE extras")).isEqualTo("5998 6097");
-    assertThat(Rows.of(sql, "SELECT payload, reason FROM tidemark.rejected_events WHERE source = 'misfits'"))
+    assertThat(
+            Rows.of(
+                sql,
+                "SELECT payload, reason FROM tidemark.rejected_events WHERE source = 'misfits'"))
         .hasSize(2)
         .first()
         .asString()
         .startsWith("3000000000|column \"n\"")
         .endsWith("misfits/0.parquet, row 5001)");
     run(sql, "CREATE TABLE narrow (id bigint, n int)");
-    assertFails(sql, "COPY narrow FROM 'file://%s' (FORMAT parquet)".formatted(folder), "22003", "0.parquet, row 5001");
+    assertFails(
+        sql,
+        "COPY narrow FROM 'file://%s' (FORMAT parquet)".formatted(folder),
+        "22003",
+        "0.parquet, row 5001");
     assertThat(run(sql, "SELECT count(*) FROM narrow")).isEqualTo("0");
   }
 
@@ -187,7 +200,8 @@ class FilesTest {
     assertFails(sql, create, "55000", "damaged is missing");
     writeIds(folder.resolve("0.parquet"), 0, 30_000);
     Path bad = Files.writeString(folder.resolve("1.parquet"), "id\n1\n");
-    assertFails(sql, create, "55000", "1.parquet cannot be read: it does not end as a Parquet file");
+    assertFails(
+        sql, create, "55000", "1.parquet cannot be read: it does not end as a Parquet file");
     write(bad, "SELECT 1 AS other", "");
     assertFails(sql, create, "55000", "1.parquet has none of the columns");
     damage(writeIds(bad, 30_000, 70_000));
@@ -220,7 +234,10 @@ class FilesTest {
   @Test
   void aGroupOfRowsLargerThanTheHeapIsReadInParts() throws Exception {
     Path folder = dir.resolve("wide");
-    write(folder.resolve("0.parquet"), "SELECT range AS id, repeat((range % 3)::text, 20000) AS t FROM range(60000)", ", STRING_DICTIONARY_PAGE_SIZE_LIMIT 1000000");
+    write(
+        folder.resolve("0.parquet"),
+        "SELECT range AS id, repeat((range % 3)::text, 20000) AS t FROM range(60000)",
+        ", STRING_DICTIONARY_PAGE_SIZE_LIMIT 1000000");
     run(sql, source("wide", "t text", folder));
     run(sql, "CREATE MATERIALIZED VIEW lengths AS SELECT sum(octet_length(t)) FROM wide");
     assertThat(run(sql, "TABLE lengths")).isEqualTo("1200000000");
@@ -234,11 +251,17 @@ class FilesTest {
     run(sql, "CREATE TABLE back (%s)".formatted(ParquetRig.COLUMNS));
     run(sql, "COPY back FROM 'file://%s' WITH (FORMAT parquet)".formatted(file));
 
-    assertThat(duckDb("SELECT count(*) FROM (FROM '%s' INTERSECT VALUES %s)".formatted(file, ParquetRig.VALUES)))
+    assertThat(
+            duckDb(
+                "SELECT count(*) FROM (FROM '%s' INTERSECT VALUES %s)"
+                    .formatted(file, ParquetRig.VALUES)))
         .isEqualTo("3");
     assertThat(Rows.of(sql, "TABLE back")).isEqualTo(Rows.of(sql, "TABLE typed"));
     assertFails(sql, export, "55000", "exists already");
-    run(sql, "COPY (SELECT id FROM typed WHERE false) TO 'file://%s/none' (FORMAT parquet)".formatted(dir));
+    run(
+        sql,
+        "COPY (SELECT id FROM typed WHERE false) TO 'file://%s/none' (FORMAT parquet)"
+            .formatted(dir));
     assertThat(duckDb("SELECT count(id) FROM '%s/none/*.parquet'".formatted(dir))).isEqualTo("0");
   }
 
@@ -249,22 +272,32 @@ class FilesTest {
         "COPY (SELECT id, md5(id::text) || md5(id || 'x') AS note, %s AS price FROM generate_series(0, 399999) id) TO 'file://"
             + folder
             + "/' WITH (FORMAT parquet)";
-    assertFails(sql, export.formatted("CASE WHEN id < 399999 THEN 0.25 ELSE 0.125 END"), "22003", "DECIMAL(38, 2)");
+    assertFails(
+        sql,
+        export.formatted("CASE WHEN id < 399999 THEN 0.25 ELSE 0.125 END"),
+        "22003",
+        "DECIMAL(38, 2)");
     assertThat(folder).isEmptyDirectory();
     run(sql, export.formatted("id * 0.25"));
 
     assertThat(folder.toFile().list()).contains("_SUCCESS", "part-00001.parquet");
-    assertThat(duckDb("SELECT count(DISTINCT note) || ' ' || sum(price) FROM '%s/*.parquet'".formatted(folder)))
+    assertThat(
+            duckDb(
+                "SELECT count(DISTINCT note) || ' ' || sum(price) FROM '%s/*.parquet'"
+                    .formatted(folder)))
         .isEqualTo("400000 19999950000.00");
     assertFails(sql, export.formatted("1"), "55000", "is not empty");
     run(sql, "CREATE TABLE prices (id bigint PRIMARY KEY, price numeric, kind text DEFAULT 'x')");
     run(sql, "COPY prices FROM 'file://%s' WITH (FORMAT parquet)".formatted(folder));
-    assertThat(run(sql, "SELECT count(kind) || ' ' || sum(price) FROM prices")).isEqualTo("400000 19999950000.00");
+    assertThat(run(sql, "SELECT count(kind) || ' ' || sum(price) FROM prices"))
+        .isEqualTo("400000 19999950000.00");
   }
 
   @Test
   void onlyAdministratorsNameTheNodesFolders() throws Exception {
-    run(sql, "CREATE ROLE loader; GRANT pg_create_source TO loader; GRANT ALL ON typed TO loader; GRANT CREATE ON SCHEMA public TO loader");
+    run(
+        sql,
+        "CREATE ROLE loader; GRANT pg_create_source TO loader; GRANT ALL ON typed TO loader; GRANT CREATE ON SCHEMA public TO loader");
     try (Connection other = cluster.connect(0)) {
       run(other, "SET ROLE loader");
       for (String statement :

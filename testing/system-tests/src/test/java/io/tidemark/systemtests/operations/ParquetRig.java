@@ -1,14 +1,14 @@
 package io.tidemark.systemtests.operations;
 
-import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import java.nio.file.StandardCopyOption;
 import static io.tidemark.systemtests.operations.Sql.run;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 
 /** Has DuckDB write and read the tests' files. */
 final class ParquetRig {

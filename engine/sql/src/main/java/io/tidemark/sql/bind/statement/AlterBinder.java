@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
