@@ -41,3 +41,16 @@ The same command ran 7de673f2e in turn with 0.5.0, on the same kind of machine. 
 | The machine's CPUs waited for the host's, s in all | 9.3 | 15.3 | 8.0 | 0.8 | 0.8 | 0.6 |
 
 The ratio of the medians is 0.98 here, and was 1.05 above. Neither is beyond the noise, and the higher p99 of queries did not come back. The manual has this series.
+
+## With the dashboards, and at a light load
+
+These are of a0c6345b5, which has sorted runs and the heap's limit, in turn with 0.5.0 on the same kind of machine. All answers were right, and every shard had three copies. The options were `--rate 2500000 --dashboards 8000 --engine-cores 12` and `--rate 100000 --engine-cores 8`, both with `--warmup 50`.
+
+| | New | 0.5.0 |
+| --- | --- | --- |
+| Dashboards: CPU seconds per million events | 3.60, 3.43, 3.65 | 4.44, 4.19, 4.23 |
+| Their queries' p99, ms | 14.8, 14.7, 14.9 | 16.1, 14.3, 17.3 |
+| Light load: cores | 1.9, 1.8, 2.0 | 1.9, 1.9, 1.9 |
+| Light load: GiB | 4.4, 4.2, 4.2 | 10.0, 10.0, 9.9 |
+
+So the dashboards took 0.85 of the CPU time, where the goal is 0.75. The light load met its goal for memory, and not that for CPU time.

@@ -18,7 +18,9 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
    */
   private static final double LONGEST_SECONDS = 240;
 
-  private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+  /** On a thread for each CPU, the same compiling costs a node's start a tenth more. */
+  private static final List<String> QUICK_COMPILER =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=2");
 
   /**
    * The simulation has its own clock, so pauses do not matter to it. It inlines as little as nodes
@@ -104,10 +106,10 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
     }
     if (ownCpus == 0 && !hasTag("full-compiler")) {
       for (String name : List.of("TIDEMARK_JAVA_OPTS", "TIDEMARK_BROKER_JAVA_OPTS")) {
-        jvm.environment().merge(name, QUICK_COMPILER, (given, quick) -> quick + " " + given);
+        jvm.environment().merge(name, String.join(" ", QUICK_COMPILER), (given, quick) -> quick + " " + given);
       }
       if (classes.getFirst().isSystemTest()) {
-        jvm.command().add(1, QUICK_COMPILER);
+        jvm.command().addAll(1, QUICK_COMPILER);
       }
     }
   }

@@ -1,0 +1,22 @@
+# Tests that failed by chance
+
+A commit that had passed all tests failed two of them in its next run, and a third failed soon after. Each had a cause.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `KafkaTruncationTest`, new leaders and a compacted last record | **A defect.** A reader met a new Kafka leader before the monitor's proof of it was committed, and stopped the source for nothing. A loop of the test failed once in 40 rounds. | The reader waits until the committed proof says that none will come. The loop then passed 100 rounds, and two unit tests have the order that failed. |
+| `BackupFolderTest` | The backup syncs the folders above its own. The test's model of a power cut then listed the system's temporary folder, and another program's file went meanwhile. | The model follows only its own folder. |
+| `ConsoleTest`, a paused sink's age | The age rose only if the pause came before the sink's first send. | The test gives the sink a change to owe. |
+
+For the first, a fixed wait of 5 s was the simpler option. It is one more guess about time, and would have delayed every true stop.
+
+## Making the tests cheaper
+
+A full run takes 428 CPU-minutes, and about 19 minutes on 32 CPUs. The fault checker holds 16 CPUs for ten minutes and uses seven, and we left that, since its limits of time need them.
+
+| Idea | Result, on a busy machine |
+| --- | --- |
+| Two compiler threads for the tests' nodes, not twelve | A node's first 10 s took 5.1 to 6.2 CPU s, against 5.6 to 8.3, in two clusters each. Kept. |
+| Also higher thresholds, less inlining, or no replay of the cache's profiles | No more than the noise |
+| Classes linked ahead of time | About 8%, and more memory for each small worker. Not kept. |
+| Caching views' layouts for each catalog | Loading graphs is 6% of the simulation, but its catalogs change too often. Not kept. |
