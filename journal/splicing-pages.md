@@ -46,3 +46,9 @@ With splices, one node had 200,000 such rows and a continuous backup. That grew 
 The store takes the size of its log for that of a spilled replica's next checkpoint. With splices, 30 logged bytes can stand for 2 KiB. So an index splices only while the fullest disk has 32 times its shard's greatest possible size free, which is 2.6 GB for a million rows.
 
 `D` frames keep their version. Only tables in runs have splices, and no earlier release has those.
+
+## A full disk (B60)
+
+Deleting a fifth of an indexed table on a full disk of 60 MiB adds 3.8 to 4.2 MB of segments before any are freed, and the reserve is 4 MiB. Release 0.5.0 added 3.8 MB in its one run and passed. Of two runs with sorted runs, one passed and one stuck.
+
+Handing a short disk's deletions straight down to their pages, with splices, made it worse: in three runs the first `DELETE` failed. Replicas on such a disk are spilled, and their first change to a page is logged whole. That trial was five lines, and was not committed. What is left to try is to sift a file for less than an eighth of old versions while the reserve is in use.
