@@ -106,7 +106,8 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
     }
     if (ownCpus == 0 && !hasTag("full-compiler")) {
       for (String name : List.of("TIDEMARK_JAVA_OPTS", "TIDEMARK_BROKER_JAVA_OPTS")) {
-        jvm.environment().merge(name, String.join(" ", QUICK_COMPILER), (given, quick) -> quick + " " + given);
+        jvm.environment()
+            .merge(name, String.join(" ", QUICK_COMPILER), (given, quick) -> quick + " " + given);
       }
       if (classes.getFirst().isSystemTest()) {
         jvm.command().addAll(1, QUICK_COMPILER);
