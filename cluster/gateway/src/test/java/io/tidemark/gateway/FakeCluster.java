@@ -218,6 +218,11 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
+  public CompletableFuture<Void> waitForLsn(String source, long lsn) {
+    return waitForOffset(source, 0, lsn, Duration.ZERO);
+  }
+
+  @Override
   public CompletableFuture<Void> waitForOffset(
       String source, int partition, long offset, Duration age) {
     CompletableFuture<Void> wait = new CompletableFuture<>();

@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.PriorVersion;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.plan.state.WorkLeft;
@@ -17,6 +18,7 @@ import io.tidemark.types.Stamp;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +104,7 @@ public record CommittedEpoch(
   public List<RelationStatus> readErrors(Catalog catalog) {
     return RelationStatus.withSuspensions(
         Stream.of(
-                errors.stream(),
+                ownErrors(),
                 unclosedRows(catalog),
                 viewsAheadOfTime(catalog),
                 uncomparedSources(catalog),
@@ -110,6 +112,14 @@ public record CommittedEpoch(
             .flatMap(some -> some)
             .toList(),
         catalog.suspended());
+  }
+
+  /** What half a transaction has done to a relation is nothing to those who read it earlier. */
+  private Stream<RelationStatus> ownErrors() {
+    Map<RelationId, Long> readEarlier =
+        TableLock.priorEpochsIn(errors.stream().filter(HalfApplied.class::isInstance).toList());
+    return errors.stream()
+        .filter(each -> each instanceof HalfApplied || !readEarlier.containsKey(each.view()));
   }
 
   private Stream<RelationStatus> uncomparedSources(Catalog catalog) {

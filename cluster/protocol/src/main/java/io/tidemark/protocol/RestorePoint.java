@@ -5,8 +5,11 @@ import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogRewrite;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.User;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -41,7 +44,7 @@ public record RestorePoint(
             /* builds= */ Collections.emptySortedMap(),
             epoch.errors().stream()
                 .filter(error -> published.find(error.view()).isPresent())
-                .map(error -> error instanceof TableLock lock ? lock.withPrior(null) : error)
+                .map(RestorePoint::withoutPrior)
                 .toList(),
             /* precedesRest= */ false,
             within(published, epoch.stoppedSources()),
@@ -52,6 +55,16 @@ public record RestorePoint(
             /* isTimeAhead= */ false,
             epoch.skews());
     return new RestorePoint(shards, first, published, stateFormat);
+  }
+
+  private static RelationStatus withoutPrior(RelationStatus status) {
+    return switch (status) {
+      case TableLock lock -> lock.withPrior(null);
+      case HalfApplied half ->
+          new HalfApplied(
+              half.view(), half.stream(), half.wholeOffset(), half.wholeMillis(), null, false);
+      default -> status;
+    };
   }
 
   /** Returns this with all its sources paused, so that its rows stay those of its moment. */
@@ -76,12 +89,17 @@ public record RestorePoint(
               case ViewPurpose.Sending sending -> view.withPurpose(sending.restored());
               case ViewPurpose.Materialized _, ViewPurpose.Index _ -> view;
             };
+        case Relation.Source source when SlotOptions.areIn(source) -> SlotOptions.restored(source);
         // Reading a topic leaves it as it is.
         case Relation.Source source -> {
           ArchiveOptions archive = ArchiveOptions.of(source);
           yield archive == null ? source : source.withOptions(archive.paused());
         }
-        case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->
+        case Relation.Table _,
+            Relation.SourceTable _,
+            Relation.PlainView _,
+            Relation.SqlFunction _,
+            Relation.Virtual _ ->
             relation;
       };
     }

@@ -150,6 +150,9 @@ public interface Cluster {
    */
   CompletableFuture<Void> waitForOffset(String source, int partition, long offset, Duration age);
 
+  /** Completes once later queries see what a PostgreSQL source has before a position. */
+  CompletableFuture<Void> waitForLsn(String source, long lsn);
+
   /**
    * Completes once none of some views is aligning, for better or worse. Complete it to stop
    * waiting.

@@ -105,7 +105,15 @@ public final class ClusterClient implements Cluster {
     commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
     refusals = new Refusals(commands, loop);
     writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
-    definitions = new DefinitionChanges(this, platform, loop, visibility, commands, writes);
+    definitions =
+        new DefinitionChanges(
+            this,
+            platform,
+            loop,
+            visibility,
+            commands,
+            writes,
+            new SlotWaits(visibility, wakeUp, loop));
   }
 
   /** Connects, and stays connected for as long as the node lives. */
@@ -254,6 +262,11 @@ public final class ClusterClient implements Cluster {
       String source, int partition, long offset, Duration age) {
     return new OffsetWait(visibility, wakeUp, loop, clock(), source, partition, offset, age)
         .start();
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForLsn(String source, long lsn) {
+    return new SlotWaits(visibility, wakeUp, loop).forLsn(source, lsn);
   }
 
   @Override

@@ -57,6 +57,7 @@ final class DefinitionChanges {
   private final Visibility visibility;
   private final CoordinatorCommands commands;
   private final UserWrites writes;
+  private final SlotWaits slots;
 
   /** Plans replacements, which can take minutes. It starts with the first. */
   private @Nullable Loop planner;
@@ -67,7 +68,9 @@ final class DefinitionChanges {
       Loop loop,
       Visibility visibility,
       CoordinatorCommands commands,
-      UserWrites writes) {
+      UserWrites writes,
+      SlotWaits slots) {
+    this.slots = slots;
     this.cluster = cluster;
     this.platform = platform;
     this.loop = loop;
@@ -77,7 +80,9 @@ final class DefinitionChanges {
   }
 
   CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
-    return apply(ddl, false, cancel, NOT_YET_COMMITTED).thenCompose(_ -> awaitStarts(ddl));
+    return apply(ddl, false, cancel, NOT_YET_COMMITTED)
+        .thenCompose(_ -> awaitStarts(ddl))
+        .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
   }
 
   CompletableFuture<Void> commit(
@@ -91,7 +96,8 @@ final class DefinitionChanges {
                 ? CompletableFuture.completedFuture(true)
                 : attempt(ddl, true, request, cancel, lockTimeout)
                     .exceptionallyCompose(DefinitionChanges::withReasonForBackfill))
-        .thenCompose(_ -> awaitStarts(ddl));
+        .thenCompose(_ -> awaitStarts(ddl))
+        .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
   }
 
   private static CompletableFuture<Boolean> withReasonForBackfill(Throwable failure) {

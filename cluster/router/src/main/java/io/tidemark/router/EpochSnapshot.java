@@ -154,16 +154,26 @@ final class EpochSnapshot implements Snapshot {
               .map(this::staleness)
               .max(Comparator.naturalOrder())
               .orElse(Duration.ZERO);
+      case Relation.SourceTable table ->
+          RelationStatus.all(RelationStatus.HalfApplied.class, errors)
+              .filter(half -> half.view().equals(relation))
+              .map(half -> ageOf(half.wholeMillis()))
+              .findAny()
+              .orElseGet(() -> staleness(table.source()));
       case Relation.Source source when source.id().value() >= Catalog.FIRST_USER_ID -> {
         SourceProgress progress = heard.epoch().sources().get(relation);
-        // Whichever clock is ahead counts, so that skew can refuse a fresh read but not pass a
-        // stale one.
-        long nowMillis = Math.max(client.clock().wallMillis(), heardMillis + millisSinceHeard());
-        yield Duration.ofMillis(
-            nowMillis - (progress == null ? 0 : Math.max(0, progress.currentMillis())));
+        yield ageOf(progress == null ? 0 : progress.currentMillis());
       }
       default -> Duration.ZERO;
     };
+  }
+
+  /**
+   * Whichever clock is ahead counts, so that skew can refuse a fresh read but not pass a stale one.
+   */
+  private Duration ageOf(long millis) {
+    long nowMillis = Math.max(client.clock().wallMillis(), heardMillis + millisSinceHeard());
+    return Duration.ofMillis(nowMillis - Math.max(0, millis));
   }
 
   @Override

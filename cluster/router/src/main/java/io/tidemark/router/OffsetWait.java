@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.protocol.SourceProgress;
@@ -82,6 +83,11 @@ final class OffsetWait {
   }
 
   private boolean isOver(EpochSnapshot epoch) {
+    if (SlotOptions.areIn(epoch.source(source))) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "source \"%s\" reads PostgreSQL; use wait_for_lsn()".formatted(source));
+    }
     placeCall(epoch);
     if (!epoch.contains(source, partition, offset)) {
       requireRunning(epoch);

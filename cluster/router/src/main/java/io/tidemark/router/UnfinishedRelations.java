@@ -55,6 +55,7 @@ final class UnfinishedRelations {
   private boolean isAwaited(Relation relation) {
     return (relation instanceof Relation.View
             || relation instanceof Relation.Table
+            || relation instanceof Relation.SourceTable
             || relation instanceof Relation.Source)
         && !relation.building()
         && !relation.isSink()

@@ -24,6 +24,11 @@ public interface ReaderMemory {
   /** Hears that a partition has stayed where the orders start, and has no reader. */
   default void rested(int partition, ReaderOrders orders) {}
 
+  /** Returns whether a reader that has stayed at its offset may yet have delivered events. */
+  default boolean movesWithinOffsets() {
+    return false;
+  }
+
   /** Forgets all other partitions. */
   default void retain(Set<Integer> partitions) {}
 

@@ -61,6 +61,7 @@ final class Sql {
               s.primaryKey(),
               s.options(),
               false);
+      case Relation.SourceTable t -> t.withId(id);
       case Relation.Table t ->
           new Relation.Table(
               id, RelationHeader.inPublic(t.name()), t.columns(), t.primaryKey(), t.notNull());

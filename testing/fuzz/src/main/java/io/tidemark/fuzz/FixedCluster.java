@@ -178,6 +178,11 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
+  public CompletableFuture<Void> waitForLsn(String source, long lsn) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Void> waitForOffset(
       String source, int partition, long offset, Duration age) {
     return CompletableFuture.allOf();

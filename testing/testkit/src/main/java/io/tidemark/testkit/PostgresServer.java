@@ -19,7 +19,12 @@ public final class PostgresServer implements AutoCloseable {
   private final int port = FreePorts.range(1);
   private final Thread stopAtExit = new Thread(this::stop, "stop-postgres");
 
-  private PostgresServer(Path dir) {
+  private final String settings;
+
+  private PostgresServer(Path dir, String options) {
+    settings =
+        "-p %d -h 127.0.0.1 -k '' -c timezone=UTC -c fsync=off -c work_mem=64MB -c jit=off %s"
+            .formatted(port, options);
     this.dir = dir;
   }
 
@@ -36,7 +41,8 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Starts a server with further options, such as {@code -c name=value}. */
   public static PostgresServer start(String options) throws IOException {
-    PostgresServer server = new PostgresServer(Files.createTempDirectory("tidemark-postgres-"));
+    PostgresServer server =
+        new PostgresServer(Files.createTempDirectory("tidemark-postgres-"), options);
     if (ROOT) {
       Commands.run("chown", UNPRIVILEGED_USER, server.dir.toString()).checkedOutput();
     }
@@ -48,11 +54,21 @@ public final class PostgresServer implements AutoCloseable {
         "--locale=C",
         "--no-sync");
     Runtime.getRuntime().addShutdownHook(server.stopAtExit);
-    String settings =
-        "-p %d -h 127.0.0.1 -k '' -c timezone=UTC -c fsync=off -c work_mem=64MB -c jit=off %s"
-            .formatted(server.port, options);
-    server.run("pg_ctl", "start", "--wait", "--log=server.log", "--options=" + settings);
+    server.startAgain();
     return server;
+  }
+
+  /** Stops it in one of pg_ctl's modes, and keeps its folder. */
+  public void shutDown(String mode) {
+    run("pg_ctl", "stop", "--wait", "--mode=" + mode);
+  }
+
+  public void startAgain() {
+    run("pg_ctl", "start", "--wait", "--log=server.log", "--options=" + settings);
+  }
+
+  public Path folder() {
+    return dir;
   }
 
   /** Keeps all later connections on these CPUs, as taskset lists them. */

@@ -267,7 +267,7 @@ public final class Backfills {
     for (Build build : catalog.builds()) {
       List<RelationId> views =
           build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
-      if (!Collections.disjoint(views, finished) || guard.hasFailed(build.id())) {
+      if (!Collections.disjoint(build.adds(), finished) || guard.hasFailed(build.id())) {
         continue;
       }
       handovers.tick(build, epoch);
@@ -282,8 +282,10 @@ public final class Backfills {
           && views.stream()
               .allMatch(view -> isDelayed(view, epoch) || hasClosed(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)
+          && TableBuilds.areReady(catalog, build, epoch, this::fail)
           && SinkBuilds.areReady(catalog, build, epoch, this::fail)) {
         finished.addAll(views);
+        finished.addAll(TableBuilds.tablesOf(catalog, build));
         if (build.transaction() == null || !build.transaction().writes()) {
           guard.switching(build.id());
         }

@@ -106,7 +106,7 @@ public final class CutTaker {
         .views()
         .flatMap(view -> view.reads().stream())
         .filter(id -> id.value() >= Catalog.FIRST_USER_ID)
-        .filter(id -> catalog.find(id).orElse(null) instanceof Relation.Source)
+        .flatMap(id -> catalog.find(id).map(Relation::stream).stream())
         .collect(Collectors.toCollection(TreeSet::new));
   }
 

@@ -24,6 +24,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Makes the commit of each epoch of one generation, and tells all that learn from commits. */
 final class EpochCommitter {
@@ -40,6 +41,7 @@ final class EpochCommitter {
   private final EpochDriver.Commits commits;
   private final AlignmentGate gate;
   private final PriorVersions priorVersions;
+  private final HalfTransactions halfTransactions;
   private CommittedEpoch proposed;
 
   EpochCommitter(
@@ -68,6 +70,7 @@ final class EpochCommitter {
     proposed = state.history().latest();
     Catalog catalog = state.history().catalogOf(proposed);
     priorVersions = new PriorVersions(proposed, catalog);
+    halfTransactions = new HalfTransactions(proposed, catalog, watch::isUnreachable);
     gate = new AlignmentGate(clock, cutTaker, watch::isUnreachable, proposed, catalog);
   }
 
@@ -84,9 +87,9 @@ final class EpochCommitter {
     CommittedEpoch next =
         summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
     next = gate.addTo(next, epoch.planned.catalog(), epoch.openedNanos, timings);
-    next =
-        priorVersions.addTo(
-            next, epoch.planned.catalog(), () -> PinLimits.refusal(workers) == null);
+    BooleanSupplier hasRoom = () -> PinLimits.refusal(workers) == null;
+    next = priorVersions.addTo(next, epoch.planned.catalog(), hasRoom);
+    next = halfTransactions.addTo(next, epoch.planned.catalog(), hasRoom);
     if (precedesRest) {
       next = next.beforeRest();
     }

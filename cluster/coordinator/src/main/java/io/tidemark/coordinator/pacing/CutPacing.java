@@ -9,6 +9,7 @@ import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.progress.SlotOrders;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -97,7 +98,10 @@ public final class CutPacing {
       long[] from = before == null ? feed.starts() : Offsets.later(feed.starts(), before.offsets());
       long[] read = Offsets.between(from, offsets);
       lastRead.put(feed.source(), read);
-      LaneShares.addByMember(feed, read, passed);
+      // A position in PostgreSQL's log counts bytes.
+      if (!(feed.orders() instanceof SlotOrders)) {
+        LaneShares.addByMember(feed, read, passed);
+      }
       shortfalls.observe(plan, feed, offsets, watch.found(feed.source()), clock.nanos());
     }
     for (int m = 0; m < passed.length; m++) {

@@ -215,7 +215,7 @@ public final class PacedViews {
     return ((Relation.View) catalog.get(view))
         .reads().stream()
             .map(catalog::get)
-            .anyMatch(input -> input instanceof Relation.View || Upserts.feed(input));
+            .anyMatch(input -> input.needsBuild() || Upserts.feed(input));
   }
 
   private void forgetOthers(Catalog catalog, CommittedEpoch latest, long nowNanos) {

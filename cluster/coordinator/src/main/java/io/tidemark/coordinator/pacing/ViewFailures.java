@@ -80,11 +80,12 @@ public final class ViewFailures {
       return Optional.empty();
     }
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
-    if (relation instanceof Relation.Source) {
-      stoppedSources.add(id);
+    RelationId stream = relation.stream();
+    if (stream != null) {
+      stoppedSources.add(stream);
       return Optional.of(
           new CommitLogRecord.StopSource(
-              id, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
+              stream, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
     }
     shortages.remove(id);
     boolean canHold =

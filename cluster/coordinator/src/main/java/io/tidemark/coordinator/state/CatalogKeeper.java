@@ -104,7 +104,7 @@ final class CatalogKeeper {
     }
     draft.define(after);
     builds.put(build.id(), request);
-    if (build.adds().stream().anyMatch(id -> after.get(id) instanceof Relation.View)) {
+    if (build.adds().stream().anyMatch(id -> after.get(id).needsBuild())) {
       return new Outcome.Pending();
     }
     return complete(build);
@@ -140,7 +140,8 @@ final class CatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _)
+      if (step.ddl()
+              instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _, _)
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {

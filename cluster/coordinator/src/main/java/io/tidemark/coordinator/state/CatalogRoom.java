@@ -164,7 +164,9 @@ public final class CatalogRoom {
     if (relation instanceof Relation.View view && view.graph() != null) {
       return requireNonNullElse(view.graph().tables(), OF_AN_EARLIER_RELEASE);
     }
-    return Upserts.feed(relation) ? OF_UPSERTS : new TableCount(0, 1);
+    return Upserts.feed(relation) || relation instanceof Relation.SourceTable
+        ? OF_UPSERTS
+        : new TableCount(0, 1);
   }
 
   private static SqlException refusal(Heap heap, Size size, long limit) {

@@ -1,9 +1,12 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.access.DdlWords;
 import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -18,6 +21,20 @@ final class Definitions {
             withIds(bound),
             planning.snapshot()::checkedTimeMicros,
             session.variables().current().zone());
+    if (ddl instanceof Statement.Create(Relation.SourceTable table, boolean ifNotExists, _)) {
+      // Later statements of its transaction need its columns.
+      PendingDdl earlier = session.transaction().ddl();
+      Catalog catalog = earlier == null ? planning.snapshot().catalog() : earlier.catalog();
+      return Pending.afterCancellable(
+          session.services().sourceChecks().describe(table, catalog),
+          described ->
+              run(session, planning, new Statement.Create(described, ifNotExists, false), alone));
+    }
+    return run(session, planning, ddl, alone);
+  }
+
+  private static Execution run(
+      Session session, Planning planning, Statement.Ddl ddl, boolean alone) {
     if (alone) {
       planning.close();
       return Pending.after(

@@ -167,7 +167,7 @@ final class Privileges {
       // A backup has the hashes of passwords, and the secrets of sources.
       case BACKUP_ORIGIN, BACKUP_PAGE -> false;
       case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND -> false;
-      case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
+      case PIN_EPOCH, WAIT_FOR_OFFSET, WAIT_FOR_LSN, PG_BACKEND_PID -> true;
       case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, SESSION_USER, VERSION -> true;
     };
   }

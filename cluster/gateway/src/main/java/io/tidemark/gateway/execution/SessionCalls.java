@@ -42,6 +42,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,8 @@ final class SessionCalls {
   private static final Duration LONGEST_ARGUMENTS = Duration.ofSeconds(1);
 
   /** Names are shown without this, but another schema on the path may hide them. */
+  private static final Pattern LSN = Pattern.compile("([0-7]?\\p{XDigit}{1,7})/(\\p{XDigit}{1,8})");
+
   private static final String IN_PUBLIC = QualifiedName.PUBLIC + ".";
 
   private final Session session;
@@ -127,6 +131,7 @@ final class SessionCalls {
         && Arrays.stream(arguments).anyMatch(argument -> argument.isNull(0))) {
       return switch (call.kind()) {
         case WAIT_FOR_OFFSET,
+            WAIT_FOR_LSN,
             ADD_NODES,
             DRAIN_NODES,
             REMOVE_NODES,
@@ -144,6 +149,8 @@ final class SessionCalls {
               : withResult.apply(false);
       case WAIT_FOR_OFFSET ->
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+      case WAIT_FOR_LSN ->
+          Pending.afterCancellable(waitForLsn(arguments), _ -> withResult.apply(true));
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
       case CURRENT_SETTING, CURRENT_USER, SESSION_USER, PG_BACKEND_PID, VERSION ->
@@ -253,14 +260,14 @@ final class SessionCalls {
   }
 
   /** Neither keeps nor holds an epoch: the point of waiting is to read a later one. */
-  private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
+  private String sourceToAwait(String function, String written) {
     if (session.transaction().snapshot() != null) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "wait_for_offset() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
+          function
+              + "() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
     }
     Catalog catalog = planning.snapshot().catalog();
-    String written = text(arguments[0]);
     String source =
         Stream.concat(
                 session.pathIn(catalog).stream().map(schema -> new QualifiedName(schema, written)),
@@ -273,6 +280,28 @@ final class SessionCalls {
             .orElse(written);
     Privileges.requireMayFollow(session, source);
     planning.close();
+    return source;
+  }
+
+  private CompletableFuture<Void> waitForLsn(Vector[] arguments) {
+    Matcher lsn = LSN.matcher(text(arguments[1]));
+    if (!lsn.matches()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "invalid input syntax for type pg_lsn: \"%s\"".formatted(text(arguments[1])));
+    }
+    if (session.variables().current().readEpoch().isPresent()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a pinned epoch does not move; RESET read_epoch to wait for a position");
+    }
+    return cluster.waitForLsn(
+        sourceToAwait("wait_for_lsn", text(arguments[0])),
+        (Long.parseLong(lsn.group(1), 16) << Integer.SIZE) | Long.parseLong(lsn.group(2), 16));
+  }
+
+  private CompletableFuture<Void> waitForOffset(Vector[] arguments) {
+    String source = sourceToAwait("wait_for_offset", text(arguments[0]));
     int partition = (int) number(arguments[1]);
     long offset = number(arguments[2]);
     OptionalLong pin = session.variables().current().readEpoch();

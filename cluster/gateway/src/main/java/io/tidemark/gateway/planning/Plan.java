@@ -22,6 +22,8 @@ import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -192,11 +194,17 @@ public record Plan(
 
   /** A statement gets its epoch before it waits, so that epoch may lack the event. */
   private static void checkWaitStandsAlone(Statement.Query query, List<SessionCall> calls) {
-    if (calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.WAIT_FOR_OFFSET)
-        && Rels.expressions(query.plan()).stream().anyMatch(Plan::usesEpoch)) {
+    Optional<SessionCall.Kind> wait =
+        calls.stream()
+            .map(SessionCall::kind)
+            .filter(kind ->
+                kind == SessionCall.Kind.WAIT_FOR_OFFSET || kind == SessionCall.Kind.WAIT_FOR_LSN)
+            .findFirst();
+    if (wait.isPresent() && Rels.expressions(query.plan()).stream().anyMatch(Plan::usesEpoch)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "wait_for_offset() cannot share a statement with a use of the epoch, which would be the"
+          wait.get().name().toLowerCase(Locale.ROOT)
+              + "() cannot share a statement with a use of the epoch, which would be the"
               + " one from before the wait; wait in a statement of its own");
     }
   }

@@ -39,6 +39,7 @@ public record SessionCall(
     PIN_EPOCH,
     RELEASE_EPOCH,
     WAIT_FOR_OFFSET,
+    WAIT_FOR_LSN,
     ADD_NODES,
     DRAIN_NODES,
     REMOVE_NODES,
@@ -67,7 +68,7 @@ public record SessionCall(
     /** Returns whether it is a command in the form of a function, as {@code set_config} is SET. */
     boolean isCommand() {
       return switch (this) {
-        case SET_CONFIG, WAIT_FOR_OFFSET, RELEASE_EPOCH -> true;
+        case SET_CONFIG, WAIT_FOR_OFFSET, WAIT_FOR_LSN, RELEASE_EPOCH -> true;
         case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> true;
         default -> false;
       };

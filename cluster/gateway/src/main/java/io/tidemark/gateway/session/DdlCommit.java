@@ -1,6 +1,7 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
@@ -14,27 +15,38 @@ import org.jspecify.annotations.Nullable;
 record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
+    Catalog catalog = services.cluster().newest().catalog();
+    return apply(ddl, catalog, catalog);
+  }
+
+  private CompletableFuture<?> apply(Statement.Ddl ddl, Catalog before, Catalog after) {
     return services
         .sourceChecks()
-        .apply(ddl)
-        .thenCompose(checked -> services.cluster().execute(signed(checked), cancel));
+        .apply(ddl, before, after)
+        .thenCompose(checked -> services.cluster().execute(signed(checked), cancel))
+        .thenCompose(_ -> releaseSlots(before));
+  }
+
+  private CompletableFuture<?> releaseSlots(Catalog before) {
+    return services.sourceChecks().release(before, services.cluster().newest().catalog());
   }
 
   CompletableFuture<?> commit(
       PendingDdl pending, @Nullable Transaction writes, Claims claims, Duration lockTimeout) {
     long token = ThreadLocalRandom.current().nextLong();
     if (writes == null || writes.isEmpty()) {
-      return apply(pending.withoutWrites(token));
+      return apply(pending.withoutWrites(token), pending.start(), pending.catalog());
     }
     Statement.Steps steps = pending.asTransaction(token, true).by(author);
     return claims
         .confirm(services, pending.start())
-        .thenCompose(_ -> services.sourceChecks().apply(steps))
+        .thenCompose(_ -> services.sourceChecks().apply(steps, pending.start(), pending.catalog()))
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
             services.background())
         .thenCompose(checked ->
-            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout));
+            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout))
+        .thenCompose(_ -> releaseSlots(pending.start()));
   }
 
   /** Names the author for the coordinators to check. */

@@ -173,7 +173,7 @@ public final class PendingDdl {
         .anyMatch(source -> !isProvisional(source) && read.contains(source))) {
       return true;
     }
-    return ddl instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _)
+    return ddl instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _, _)
         && paused
         && catalog
             .find(name)

@@ -122,6 +122,7 @@ public final class Node implements AutoCloseable {
                       StandardConnectors::validate,
                       KafkaSource::withRenamedFields,
                       connectors.fileCopies(),
+                      new PostgresDatabases(),
                       Thread::startVirtualThread)));
       gateway.ifPresent(sql -> platform.network().readOn(Channel.CONFIRMED, sql.firstLoop()));
       gateway

@@ -139,7 +139,8 @@ final class OldCatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _)
+      if (step.ddl()
+              instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _, _)
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {

@@ -66,7 +66,7 @@ final class SourcePosition implements AutoCloseable {
       long reached = before.getOrDefault(partition, -1L);
       long position = rewinds ? starts[partition] : Math.max(reached, starts[partition]);
       positions.put(partition, position);
-      if (position != reached) {
+      if (position != reached || (rewinds && memory.movesWithinOffsets())) {
         memory.moved(partition, orders);
         if (reader != null) {
           seek(reader, partition, position);

@@ -14,6 +14,9 @@ import io.tidemark.connectors.files.FilesSource;
 import io.tidemark.connectors.files.ParquetCopies;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
+import io.tidemark.connectors.postgres.PostgresSource;
+import io.tidemark.connectors.postgres.SlotMonitor;
+import io.tidemark.connectors.postgres.SlotReader;
 import io.tidemark.connectors.sink.KafkaSink;
 import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -21,6 +24,8 @@ import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.progress.StreamProgress;
@@ -32,6 +37,7 @@ import io.tidemark.runtime.LoopPool;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.MemoryPool;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
@@ -74,7 +80,9 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
 
   /** Throws a {@link SqlException} if a source or a sink is defined wrongly. It contacts nobody. */
   public static void validate(Relation relation) {
-    if (relation instanceof Relation.Source source) {
+    if (relation instanceof Relation.Source source && SlotOptions.areIn(source)) {
+      validate(source.options(), () -> new PostgresSource(source));
+    } else if (relation instanceof Relation.Source source) {
       ArchiveOptions.check(source);
       validate(source.options(), () -> typeOf(source));
     } else {
@@ -110,9 +118,12 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return new KafkaSink(sink, handedOut::add);
   }
 
-  /** A topic's progress must be kept while it waits for its secrets. */
+  /** The progress of a source must be kept while it waits for its secrets. */
   @Override
   public SourceMonitor monitor(Relation.Source source) {
+    if (SlotOptions.areIn(source)) {
+      return noted(new SlotMonitor(source, surroundings.clock()));
+    }
     return SecretOptions.missingFrom(source.options())
         .map(reason ->
             FilePlace.isReadBy(source) ? FilesSource.blind(reason) : TopicMonitor.blind(reason))
@@ -122,6 +133,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   @Override
   public SchemaSurvey survey(Relation.Source source) {
     return SecretOptions.missingFrom(source.options()).isEmpty()
+            && !SlotOptions.areIn(source)
             && typeOf(source) instanceof KafkaSource kafka
         ? kafka.survey(surroundings.clock())
         : Connectors.super.survey(source);
@@ -132,9 +144,21 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return SecretOptions.missingFrom(source.options())
         .map(MirrorCheck::failed)
         .orElseGet(() ->
-            typeOf(source) instanceof KafkaSource kafka
+            !SlotOptions.areIn(source) && typeOf(source) instanceof KafkaSource kafka
                 ? noted(kafka.checkAsMirror(read, surroundings))
                 : Connectors.super.checkMirror(source, read));
+  }
+
+  @Override
+  public boolean hasOneReader(Relation.Source source) {
+    return SlotOptions.areIn(source);
+  }
+
+  @Override
+  public SourceReader reader(SourceStream stream, Map<RelationId, WantedColumns> wanted) {
+    return SlotOptions.areIn(stream.source())
+        ? noted(new SlotReader(stream, surroundings.clock()))
+        : Connectors.super.reader(stream, wanted);
   }
 
   @Override

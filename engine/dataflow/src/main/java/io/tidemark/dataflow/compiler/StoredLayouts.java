@@ -18,6 +18,7 @@ public final class StoredLayouts {
     return switch (catalog.get(relation)) {
       case Relation.View view -> StoredLayout.of(new ViewGraphs(catalog).of(view));
       case Relation.Table table -> of(table);
+      case Relation.SourceTable table -> StoredLayout.of(ViewGraphs.of(table));
       case Relation.Source source when Upserts.feed(source) ->
           StoredLayout.of(ViewGraphs.of(source));
       case Relation.Source _, Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ ->

@@ -10,7 +10,9 @@ import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.graph.ViewGraph;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeptState;
@@ -18,6 +20,7 @@ import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.TableChanges;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.storage.TableId;
@@ -184,6 +187,7 @@ public final class ViewGraphs {
       case Relation.View view when SkippedRows.areKept(view) ->
           Stream.of(of(view), skippedRowsOf(view.id()));
       case Relation.View view -> Stream.of(of(view));
+      case Relation.SourceTable table -> Stream.of(of(table));
       case Relation.Source source when Upserts.feed(source) -> Stream.of(of(source));
       case Relation.Source source when Watermark.isIn(source) ->
           Stream.of(lateEventsOf(source.id()));
@@ -200,6 +204,23 @@ public final class ViewGraphs {
             new TableId(source.id(), ViewGraph.STORED_PART, false),
             new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
     return new ViewGraph(source, node, new Traits(byKey, source.primaryKey(), true));
+  }
+
+  public static ViewGraph of(Relation.SourceTable table) {
+    Distribution byKey = new Distribution.ByColumns(table.primaryKey());
+    int width = table.columns().size();
+    Edge all = events(table, TableChanges.typesOf(table));
+    Expr truncates = new Expr.ColumnRef(width + TableChanges.TRUNCATES, SqlType.BOOLEAN);
+    Edge changes = all.with(rows -> rows.filter(ExprTrees.predicate("not", truncates)));
+    Edge truncations =
+        all.with(rows -> rows.filter(truncates).select(List.of(width + TableChanges.ORDER)));
+    OperatorNode node =
+        new OperatorNode.Following(
+            new NodeInput(List.of(changes), byKey),
+            new NodeInput(List.of(truncations), new Distribution.Everywhere()),
+            new TableId(table.id(), ViewGraph.STORED_PART, false),
+            new TableId(table.id(), ViewGraph.FIRST_OPERATOR_PART, false));
+    return new ViewGraph(table, node, new Traits(byKey, table.primaryKey(), true));
   }
 
   /** Returns the graph that stores the rows that a view sets aside. */
@@ -265,6 +286,7 @@ public final class ViewGraphs {
         yield new Edge(new Edge.Stored(id), new Traits(Distribution.singleton(), key, true), rows);
       }
       case Relation.View view -> new Edge(new Edge.Stored(id), of(view).traits(), rows);
+      case Relation.SourceTable table -> new Edge(new Edge.Stored(id), of(table).traits(), rows);
       case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ ->
           throw SqlException.unsupported("a materialized view over " + relation.name());
     };

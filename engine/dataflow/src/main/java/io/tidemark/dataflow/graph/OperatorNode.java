@@ -275,6 +275,20 @@ public sealed interface OperatorNode {
   record Upserting(NodeInput input, TableId table, TableId tombstones) implements Unary {}
 
   /**
+   * Keeps the rows of a source's table.
+   *
+   * @param truncations reach every shard
+   * @param sweep says how far the last of those has come
+   */
+  record Following(NodeInput input, NodeInput truncations, TableId table, TableId sweep)
+      implements Unary {
+    @Override
+    public List<NodeInput> inputs() {
+      return List.of(input, truncations);
+    }
+  }
+
+  /**
    * Keeps a view's rows in chunks, if they are never retracted.
    *
    * @param counter holds how many chunks a shard has

@@ -54,6 +54,7 @@ final class StateTables {
           2;
       case OperatorNode.Closing _,
           OperatorNode.Expiring _,
+          OperatorNode.Following _,
           OperatorNode.PartialTopN _,
           OperatorNode.Sinking _,
           OperatorNode.Storing _ ->

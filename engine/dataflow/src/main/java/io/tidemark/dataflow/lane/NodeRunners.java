@@ -31,6 +31,7 @@ import io.tidemark.dataflow.runner.AppendingRunner;
 import io.tidemark.dataflow.runner.ClosingQueues;
 import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.runner.ExpiringRunner;
+import io.tidemark.dataflow.runner.FollowingRunner;
 import io.tidemark.dataflow.runner.GroupingRunner;
 import io.tidemark.dataflow.runner.HoldingRunner;
 import io.tidemark.dataflow.runner.LateListingRunner;
@@ -99,6 +100,13 @@ record NodeRunners(
                 errors.countRejection(task.view());
                 rejections.accept(row);
               });
+      case OperatorNode.Following node ->
+          new FollowingRunner(
+              node,
+              task.graph().relation(),
+              rowsOf(task).reader(),
+              new TurnBudget(scheduler, task.view()),
+              lagOf(node.table()));
       case OperatorNode.Expiring node ->
           new ExpiringRunner(node, new TurnBudget(scheduler, task.view()), errors);
       case OperatorNode.Repeating node ->
@@ -202,6 +210,7 @@ record NodeRunners(
           task.addsUpWhileHeld() && Lag.exists(ViewGraph.lagTable(lists.table()), state);
       case OperatorNode.Ranking _,
           OperatorNode.Expanding _,
+          OperatorNode.Following _,
           OperatorNode.Closing _,
           OperatorNode.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);

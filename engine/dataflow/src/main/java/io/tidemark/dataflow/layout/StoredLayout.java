@@ -31,6 +31,10 @@ public sealed interface StoredLayout
               table,
               input.placement().shardColumns(),
               input.placement().shardColumns().size());
+      case OperatorNode.Following(NodeInput input, _, TableId table, _) -> {
+        List<Integer> key = input.placement().shardColumns();
+        yield new KeyedLayout(graph.relation(), table, key, key.size());
+      }
       case OperatorNode.LateListing slots ->
           new KeyedLayout(graph.relation(), slots.table(), List.of(0), 0);
       case OperatorNode.SmallTopN listing ->

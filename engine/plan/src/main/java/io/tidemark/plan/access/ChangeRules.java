@@ -160,6 +160,10 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void create(Relation relation) {
     requireOnSchema(rights, Privilege.CREATE, relation.qualifiedName().schema());
     requireNames(relation);
+    if (relation instanceof Relation.SourceTable table) {
+      // It reads whatever the source's login may.
+      owned(table.source());
+    }
     if (relation instanceof Relation.Table table
         && !table.primaryKey().isEmpty()
         && catalog.find(table.qualifiedName()).isEmpty()) {

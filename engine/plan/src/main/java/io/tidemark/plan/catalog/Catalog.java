@@ -165,7 +165,7 @@ public record Catalog(
 
   /**
    * Returns whether a view that queries can see directly reads a relation, or any that a stream
-   * feeds.
+   * feeds. A published table of a source counts as such a view.
    */
   public boolean hasPublishedReader(RelationId id) {
     return indexed().isReadByPublishedView(id);
@@ -291,9 +291,7 @@ public record Catalog(
             .relations(List.copyOf(all))
             .builds(Stream.concat(builds.stream(), Stream.of(build)).toList())
             .build();
-    return relations.stream().anyMatch(Relation.View.class::isInstance)
-        ? added
-        : added.publishing(build);
+    return relations.stream().anyMatch(Relation::needsBuild) ? added : added.publishing(build);
   }
 
   /** Says that another statement has taken away what a new relation reads. */

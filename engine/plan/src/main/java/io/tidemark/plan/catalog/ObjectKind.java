@@ -17,7 +17,7 @@ public enum ObjectKind {
   public static ObjectKind of(Relation relation) {
     return switch (relation) {
       case Relation.Source _ -> SOURCE;
-      case Relation.Table _, Relation.Virtual _ -> TABLE;
+      case Relation.Table _, Relation.SourceTable _, Relation.Virtual _ -> TABLE;
       case Relation.View view ->
           switch (view.purpose()) {
             case ViewPurpose.Materialized _ -> MATERIALIZED_VIEW;

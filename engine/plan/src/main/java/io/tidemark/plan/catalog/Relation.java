@@ -56,6 +56,11 @@ public sealed interface Relation {
     return this instanceof View view && !view.building() && view.isMaterialized();
   }
 
+  /** Returns whether it needs rows before it can be published. */
+  default boolean needsBuild() {
+    return this instanceof View || this instanceof SourceTable;
+  }
+
   /** Returns whether it is a view that stands for a {@link Sink}. */
   default boolean isSink() {
     return this instanceof View view && view.purpose() instanceof ViewPurpose.Sending;
@@ -213,6 +218,32 @@ public sealed interface Relation {
      */
     public String keyName() {
       return givenKeyName == null ? keyNameOf(header.name().name()) : givenKeyName;
+    }
+  }
+
+  /**
+   * A table that its source keeps equal to one upstream. It has no columns until its statement
+   * runs, and is being built until it has its rows.
+   */
+  @RecordBuilder
+  record SourceTable(
+      RelationId id,
+      RelationHeader header,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      RelationId source,
+      String upstreamSchema,
+      String upstreamName,
+      boolean building)
+      implements Relation, RelationSourceTableBuilder.With {
+    @Override
+    public RelationId stream() {
+      return source;
+    }
+
+    @Override
+    public SortedSet<RelationId> dependencies() {
+      return new TreeSet<>(List.of(source));
     }
   }
 

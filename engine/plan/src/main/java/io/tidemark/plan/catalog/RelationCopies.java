@@ -4,6 +4,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.catalog.Relation.PlainView;
 import io.tidemark.plan.catalog.Relation.Source;
+import io.tidemark.plan.catalog.Relation.SourceTable;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
 import io.tidemark.plan.catalog.Relation.Table;
 import io.tidemark.plan.catalog.Relation.View;
@@ -22,6 +23,7 @@ final class RelationCopies {
     return switch (relation) {
       case Source source -> source.withHeader(header);
       case Table table -> table.withHeader(header);
+      case SourceTable table -> table.withHeader(header);
       case View view -> view.withHeader(header);
       case PlainView view -> view.withHeader(header);
       case SqlFunction function -> function.withHeader(header);
@@ -41,7 +43,8 @@ final class RelationCopies {
                       .toList());
       case SqlFunction function when !name.name().equals(function.qualifiedName().name()) ->
           throw SqlException.unsupported("renaming a function");
-      case Table _, View _, PlainView _, SqlFunction _, Virtual _ -> under(relation, header);
+      case Table _, SourceTable _, View _, PlainView _, SqlFunction _, Virtual _ ->
+          under(relation, header);
     };
   }
 
@@ -50,6 +53,7 @@ final class RelationCopies {
     return switch (relation) {
       case Source source -> source.withId(id);
       case Table table -> table.withId(id);
+      case SourceTable table -> table.withId(id).withSource(ids.apply(table.source()));
       case View view -> {
         KeptState kept = view.inheritance();
         StoredGraph graph = view.graph();
@@ -72,6 +76,7 @@ final class RelationCopies {
     return switch (relation) {
       case Source source -> source.withBuilding(building);
       case Table table -> table.withBuilding(building);
+      case SourceTable table -> table.withBuilding(building);
       case View view -> view.withBuilding(building);
       case PlainView view -> view.withBuilding(building);
       case SqlFunction function -> function.withBuilding(building);
@@ -85,7 +90,7 @@ final class RelationCopies {
       case View view -> view.withDefects(defects);
       case PlainView view -> view.withDefects(defects);
       case SqlFunction function -> function.withDefects(defects);
-      case Table _, Virtual _ -> relation;
+      case Table _, SourceTable _, Virtual _ -> relation;
     };
   }
 }

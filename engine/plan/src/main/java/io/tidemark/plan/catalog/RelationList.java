@@ -100,7 +100,8 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
         }
       }
       for (Relation relation : relations) {
-        if (known.contains(relation.id()) && relation.stream() != null) {
+        boolean isQueried = relation instanceof Relation.SourceTable && !relation.building();
+        if ((isQueried || known.contains(relation.id())) && relation.stream() != null) {
           known.add(relation.stream());
         }
       }

@@ -33,7 +33,11 @@ public final class SecretOptions {
       return switch (relation) {
         case Relation.Source source -> source.withOptions(leaveOut(source.options()));
         case Relation.View view -> view.withOptions(leaveOut(view.options()));
-        case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->
+        case Relation.Table _,
+            Relation.SourceTable _,
+            Relation.PlainView _,
+            Relation.SqlFunction _,
+            Relation.Virtual _ ->
             relation;
       };
     }

@@ -257,20 +257,22 @@ public sealed interface Statement
    * @param reject the event at which it has stopped, if it is to go on without that
    * @param mirror null unless it is to follow a mirror. It is empty until the leader has compared
    *     that, and then the value of {@link io.tidemark.plan.source.Mirrors#OPTION}.
+   * @param newOwner null unless it is to copy its tables anew; see {@link SlotOptions#copiedAgain}
    */
   record PauseSource(
       QualifiedName name,
       boolean paused,
       boolean skipsGaps,
       @Nullable EventOffset reject,
-      @Nullable String mirror)
+      @Nullable String mirror,
+      @Nullable String newOwner)
       implements Ddl {
     public PauseSource(QualifiedName name, boolean paused) {
-      this(name, paused, false, null, null);
+      this(name, paused, false, null, null, null);
     }
 
     public PauseSource following(@Nullable String option) {
-      return new PauseSource(name, paused, skipsGaps, reject, option);
+      return new PauseSource(name, paused, skipsGaps, reject, option, newOwner);
     }
   }
 

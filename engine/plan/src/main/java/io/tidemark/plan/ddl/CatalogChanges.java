@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
@@ -275,6 +276,15 @@ public final class CatalogChanges {
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source =
         (Relation.Source) Targets.require(catalog, pause.name(), ObjectKind.SOURCE);
+    if (pause.newOwner() != null) {
+      if (!SlotOptions.areIn(source)) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "only a PostgreSQL source takes snapshots");
+      }
+      source = SlotOptions.copiedAgain(source, pause.newOwner());
+    } else if (!pause.paused() && SlotOptions.areIn(source)) {
+      var _ = SlotOptions.of(source).slot();
+    }
     EventOffset reject = pause.reject();
     Map<String, String> options =
         new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));

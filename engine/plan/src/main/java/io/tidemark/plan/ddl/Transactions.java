@@ -139,7 +139,7 @@ public final class Transactions {
         after.userRelations().stream()
             .filter(relation -> relation.id().value() >= catalog.nextId())
             .collect(Collectors.toCollection(ArrayList::new));
-    if (!transaction.writes() && added.stream().noneMatch(Relation.View.class::isInstance)) {
+    if (!transaction.writes() && added.stream().noneMatch(Relation::needsBuild)) {
       return effective.isEmpty() ? catalog : after.asVersion(catalog.version() + 1);
     }
     int nextId = after.nextId();

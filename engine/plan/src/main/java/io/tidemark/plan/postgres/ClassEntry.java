@@ -63,7 +63,7 @@ public record ClassEntry(
     }
     char kind =
         switch (relation) {
-          case Relation.Table _, Relation.Virtual _ -> 'r';
+          case Relation.Table _, Relation.SourceTable _, Relation.Virtual _ -> 'r';
           case Relation.Source _ -> 'f';
           case Relation.View _ -> 'm';
           case Relation.PlainView _, Relation.SqlFunction _ -> 'v';
@@ -83,6 +83,7 @@ public record ClassEntry(
     return switch (relation) {
       case Relation.Table table -> table.primaryKey();
       case Relation.Source source -> source.primaryKey();
+      case Relation.SourceTable table -> table.primaryKey();
       default -> List.of();
     };
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.TailDoubt;
+import io.tidemark.types.RelationId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * questions, whose default answers are those of a log that loses and changes nothing.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface ConnectorState permits ConnectorState.OffsetsOnly, TopicState {
+public sealed interface ConnectorState permits ConnectorState.OffsetsOnly, SlotState, TopicState {
   static ConnectorState none() {
     return new OffsetsOnly();
   }
@@ -44,6 +45,21 @@ public sealed interface ConnectorState permits ConnectorState.OffsetsOnly, Topic
   /** Returns whether the stream's stored rows may be wrong, and must not be served for now. */
   default boolean withholdsRows() {
     return false;
+  }
+
+  /** Returns whether the stream's tables have only a part of what has to be seen at once. */
+  default boolean isHalfApplied() {
+    return false;
+  }
+
+  /** Returns whether one of the stream's tables has been copied, and is level with the others. */
+  default boolean hasRowsOf(RelationId table) {
+    return false;
+  }
+
+  /** Returns why a new table cannot be copied, or null. */
+  default @Nullable String whyRefused(RelationId table) {
+    return null;
   }
 
   /** See {@link io.tidemark.plan.source.LogHoles#droppedLargeValues}. */

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** What a reader tells its connector on the leader of one epoch, besides how far it has come. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface ReaderReport permits ReaderReport.NoReport, TopicReport {
+public sealed interface ReaderReport permits ReaderReport.NoReport, SlotReport, TopicReport {
   ReaderReport NONE = new NoReport();
 
   /** Returns what both say, which are of one stream. */

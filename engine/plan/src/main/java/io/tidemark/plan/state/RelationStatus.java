@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that keeps a relation from being live at an epoch. Reads of it and of the views over it
@@ -72,6 +73,32 @@ public sealed interface RelationStatus {
     public String message() {
       return "compaction has removed unread records of source %s, so it may have deleted rows until its keys have been compared with its topic; try again, or RESUME it if it is paused or stopped"
           .formatted(name);
+    }
+  }
+
+  /**
+   * A relation has a part of an upstream transaction, or of a new snapshot. Each of the stream's
+   * tables has one of these, and so has each view over them.
+   *
+   * @param stream the source
+   * @param wholeOffset its offset when its tables were last whole
+   * @param wholeMillis the wall time up to which they were current then
+   * @param prior what queries read instead. A view that has other inputs too has none.
+   * @param isMoving whether the source is being read, so that the rest is worth waiting for
+   */
+  record HalfApplied(
+      RelationId view,
+      RelationId stream,
+      long wholeOffset,
+      long wholeMillis,
+      @Nullable PriorVersion prior,
+      boolean isMoving)
+      implements RelationStatus {
+    @Override
+    public String message() {
+      return isMoving
+          ? "a large transaction or a snapshot is being applied"
+          : "a source that is paused, stopped or unreachable has applied only a part of a large transaction or a snapshot";
     }
   }
 
@@ -213,7 +240,7 @@ public sealed interface RelationStatus {
       case Skewed.Unaligned _ -> 5;
       case WorkLeft.Behind _ -> 6;
       case OverQuota _ -> 7;
-      case TableLock _ -> 8;
+      case TableLock _, HalfApplied _ -> 8;
       case AheadOfTime _ -> 9;
       case Uncompared _ -> 10;
       case Skewed.SourceStopped _ -> 11;
@@ -229,6 +256,7 @@ public sealed interface RelationStatus {
   default boolean passes() {
     return switch (this) {
       case WorkLeft _, Skewed.Aligning _, Skewed.Unaligned _, OverQuota _, TableLock _ -> true;
+      case HalfApplied half -> half.isMoving();
       case Skewed.SourceStopped _,
           AheadOfTime _,
           Uncompared _,
@@ -245,6 +273,7 @@ public sealed interface RelationStatus {
   default boolean isRetryable() {
     return passes()
         || this instanceof Skewed
+        || this instanceof HalfApplied
         || this instanceof AheadOfTime
         || this instanceof Uncompared;
   }
@@ -263,7 +292,7 @@ public sealed interface RelationStatus {
   }
 
   default boolean isLargeWrite() {
-    return this instanceof TableLock;
+    return this instanceof TableLock || (this instanceof HalfApplied half && half.isMoving());
   }
 
   /** Returns whether its sources go on without it, so that their staleness is not its own. */
@@ -317,7 +346,8 @@ public sealed interface RelationStatus {
   private String describe(String name) {
     return switch (this) {
       case Blocked _, Uncompared _ -> message();
-      case TableLock _ -> "%s to \"%s\" at this epoch; try a later one".formatted(message(), name);
+      case TableLock _, HalfApplied _ ->
+          "%s to \"%s\" at this epoch; try a later one".formatted(message(), name);
       case WorkLeft _, OverQuota _, Skewed _, AheadOfTime _ ->
           "%s in \"%s\"".formatted(message(), name);
       case Suspended _ ->

@@ -42,9 +42,13 @@ public record TableLock(
     return epochs;
   }
 
-  /** Returns the prior version that a status names, which only a lock can. */
+  /** Returns the prior version that a status names, if any. */
   public static @Nullable PriorVersion priorOf(RelationStatus status) {
-    return status instanceof TableLock lock ? lock.prior : null;
+    return switch (status) {
+      case TableLock lock -> lock.prior;
+      case HalfApplied half -> half.prior();
+      default -> null;
+    };
   }
 
   @Override

@@ -25,7 +25,7 @@ final class Layouts {
     return switch (catalog.get(relation)) {
       case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ -> Optional.empty();
       case Relation.Source source when !Upserts.feed(source) -> Optional.empty();
-      case Relation.Source _, Relation.Table _, Relation.View _ ->
+      case Relation.Source _, Relation.SourceTable _, Relation.Table _, Relation.View _ ->
           Optional.of(known.computeIfAbsent(relation, id -> StoredLayouts.of(catalog, id)));
     };
   }

@@ -12,6 +12,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.EarlierRows;
@@ -123,6 +124,8 @@ public final class PlannedQuery implements PreparedQuery {
     for (RelationId id : reads) {
       if (catalog.get(id) instanceof Relation.Table table) {
         storedTables.put(id, StoredLayouts.of(table).table());
+      } else if (catalog.get(id).needsBuild()) {
+        storedTables.computeIfAbsent(id, _ -> StoredLayouts.of(catalog, id).table());
       }
     }
     trace
@@ -316,9 +319,14 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   private @Nullable String nameIfStoppedBy(RelationStatus error) {
-    boolean readsPrior = TableLock.priorOf(error) != null && !viewInputs.contains(error.view());
+    // Each view over a half-applied table has a status of its own.
+    boolean isHalf = error instanceof HalfApplied;
+    boolean readsPrior =
+        TableLock.priorOf(error) != null && (isHalf || !viewInputs.contains(error.view()));
     String view = readsPrior ? null : lineage.get(error.view());
-    return view == null && error.isLargeWrite() ? skippedLineage.get(error.view()) : view;
+    return view == null && (isHalf || error.isLargeWrite())
+        ? skippedLineage.get(error.view())
+        : view;
   }
 
   private void failIfRead(RelationStatus error, boolean isPinned) {

@@ -101,7 +101,7 @@ final class RowEstimates {
     if (rows == null) {
       rows =
           switch (catalog.get(id)) {
-            case Relation.Source _ -> SOURCE_ROWS;
+            case Relation.Source _, Relation.SourceTable _ -> SOURCE_ROWS;
             case Relation.Table _ -> TABLE_ROWS;
             case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ -> SYSTEM_ROWS;
             case Relation.View view -> of(view.plan());

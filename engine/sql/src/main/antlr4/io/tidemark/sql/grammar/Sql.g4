@@ -32,6 +32,9 @@ explain: 'explain' (analyzes=('analyze' | 'analyse')? query | 'materialized' 'vi
 
 definition
   : 'create' 'source' ifNotExists? qualifiedName tableElements withOptions?       # createSource
+  | 'create' 'source' ifNotExists? qualifiedName withOptions                      # createBareSource
+  | 'create' 'table' ifNotExists? table=qualifiedName 'from' 'source' source=qualifiedName
+      '(' reference=name (upstreamSchema=label '.')? upstreamName=label ')'   # createSourceTable
   | 'create' 'table' ifNotExists? qualifiedName tableElements withOptions?        # createTable
   | 'create' 'table' ifNotExists? qualifiedName nameList? 'as' query
       ('with' empty='no'? 'data')?                                            # createTableAs

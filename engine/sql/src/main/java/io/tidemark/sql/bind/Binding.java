@@ -15,6 +15,7 @@ import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -287,6 +288,12 @@ public final class Binding {
     }
     if (relation instanceof Relation.View view && view.isIndex()) {
       throw Errors.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index", relation.name());
+    }
+    if (SlotOptions.areIn(relation)) {
+      throw Errors.of(
+          SqlState.WRONG_OBJECT_TYPE,
+          "source \"%s\" has no rows of its own: CREATE TABLE ... FROM SOURCE and read that",
+          relation.name());
     }
     if (relation instanceof Relation.Source && !readsSources && !Upserts.feed(relation)) {
       throw Errors.of(

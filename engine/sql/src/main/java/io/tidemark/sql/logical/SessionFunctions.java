@@ -36,6 +36,8 @@ public final class SessionFunctions {
               "wait_for_offset",
               new Signature(
                   List.of(SqlType.TEXT, SqlType.INTEGER, SqlType.BIGINT), SqlType.BOOLEAN)),
+          Map.entry(
+              "wait_for_lsn", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)),
           Map.entry("backup_origin", new Signature(List.of(), SqlType.BYTEA)),
           Map.entry(
               "backup_page", new Signature(List.of(SqlType.INTEGER, SqlType.BYTEA), SqlType.BYTEA)),
@@ -46,7 +48,8 @@ public final class SessionFunctions {
           Map.entry(
               "replace_node", new Signature(List.of(SqlType.TEXT, SqlType.TEXT), SqlType.BOOLEAN)));
 
-  private static final Set<String> PASSING_EFFECTS = Set.of("set_config", "wait_for_offset");
+  private static final Set<String> PASSING_EFFECTS =
+      Set.of("set_config", "wait_for_offset", "wait_for_lsn");
 
   private static final Set<String> LASTING_EFFECTS =
       Set.of(

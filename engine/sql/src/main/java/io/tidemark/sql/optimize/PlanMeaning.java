@@ -95,6 +95,7 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
           switch (catalog.find(scan.relation()).orElse(null)) {
             case Relation.Table table -> table.primaryKey();
             case Relation.Source source -> source.primaryKey();
+            case Relation.SourceTable table -> table.primaryKey();
             case Relation.View view -> keyOf(view);
             case null, default -> List.of();
           };

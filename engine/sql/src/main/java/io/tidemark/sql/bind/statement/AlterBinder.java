@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.FieldNames;
@@ -39,6 +40,12 @@ final class AlterBinder {
     Relation relation = binding.relation(alter.qualifiedName());
     binding.authorizer().requireOwner(relation);
     kind.require(relation);
+    if (relation instanceof Relation.SourceTable || SlotOptions.areIn(relation)) {
+      throw Errors.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the columns of \"%s\" come from PostgreSQL: create another table from the source",
+          name);
+    }
     if (relation instanceof Relation.Virtual) {
       throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table", name);
     }

@@ -12,6 +12,7 @@ import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.catalog.Watermark;
@@ -51,6 +52,15 @@ record CreateStatements(Catalog catalog) {
                   table.notNull(),
                   key(table, table.primaryKey())
                       .map(key -> "CONSTRAINT " + Identifiers.quoted(table.keyName()) + " " + key));
+      case Relation.SourceTable table ->
+          "%s FROM SOURCE %s (REFERENCE %s.%s)"
+              .formatted(
+                  head,
+                  full(catalog.get(table.source()).qualifiedName()),
+                  Identifiers.quoted(table.upstreamSchema()),
+                  Identifiers.quoted(table.upstreamName()));
+      case Relation.Source source when SlotOptions.areIn(source) ->
+          head + with(SlotOptions.written(source.options()));
       case Relation.Source source ->
           head
               + elements(

@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.postgres.ClassEntry;
@@ -24,11 +25,13 @@ import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeAccessContext;
 import io.tidemark.sql.grammar.SqlParser.CreateBackupContext;
+import io.tidemark.sql.grammar.SqlParser.CreateBareSourceContext;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSinkContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSourceContext;
+import io.tidemark.sql.grammar.SqlParser.CreateSourceTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
@@ -66,7 +69,7 @@ final class DefinitionBinder {
   /** Those that say how to reach a source's events, and not which they are or what they mean. */
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
-          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
+          "brokers|host|port|user|password|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
               + "|key_order|missing_offsets|json_strings|former_json_strings|on_flattened|archive(_.*)?"
@@ -103,6 +106,8 @@ final class DefinitionBinder {
               WatermarkBinder.bind(source(create, binding), create.tableElements(), binding),
               create.ifNotExists() != null,
               false);
+      case CreateBareSourceContext create -> SourceTableBinder.bind(create, binding);
+      case CreateSourceTableContext create -> SourceTableBinder.bind(create, binding);
       case CreateTableContext create ->
           new Statement.Create(table(create, binding), create.ifNotExists() != null, false);
       case CreateViewContext create -> {
@@ -202,15 +207,17 @@ final class DefinitionBinder {
     Map<String, String> options = Options.of(alter.withOptions());
     String reject = options.get("reject");
     if (reject != null && options.size() == 1) {
-      return new Statement.PauseSource(name, false, false, EventOffset.parse(reject), null);
+      return new Statement.PauseSource(name, false, false, EventOffset.parse(reject), null, null);
     } else if (options.equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
-      return new Statement.PauseSource(name, false, true, null, null);
+      return new Statement.PauseSource(name, false, true, null, null, null);
     } else if (options.equals(Map.of("mirror", "same_offsets"))) {
       return new Statement.PauseSource(name, false).following("");
+    } else if (options.equals(Map.of("snapshot", "again"))) {
+      return new Statement.PauseSource(name, false, false, null, null, SlotOptions.newOwner());
     }
     throw Errors.of(
         SqlState.INVALID_PARAMETER_VALUE,
-        "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
+        "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET', mirror = 'same_offsets' or snapshot = 'again'");
   }
 
   private static Statement resumeArchive(ResumeArchiveContext resume, Binding binding) {
@@ -224,7 +231,7 @@ final class DefinitionBinder {
     return new Statement.ReconnectSource(source.withOptions(archive.resumed(catalog)), source);
   }
 
-  private static Relation.Source existingSource(QualifiedNameContext written, Binding binding) {
+  static Relation.Source existingSource(QualifiedNameContext written, Binding binding) {
     Catalog catalog = binding.catalog();
     QualifiedName name = binding.names().toChange(written);
     Relation found =

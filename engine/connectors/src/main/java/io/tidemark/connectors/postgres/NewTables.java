@@ -1,0 +1,127 @@
+package io.tidemark.connectors.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.progress.SlotState.CopiedTable;
+import io.tidemark.plan.progress.SlotState.UpstreamCommit;
+import io.tidemark.types.SqlException;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the tables that are being added, while the stream goes on for the others. A temporary slot
+ * gives the copy a position. Their changes wait here meanwhile. It belongs to the stream's thread.
+ */
+final class NewTables implements AutoCloseable {
+  /** Beyond this the stream waits for the copy. */
+  private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+  private static final int CHANGE_OVERHEAD_BYTES = 112;
+
+  private final PostgresSource source;
+  private final Handoff handoff;
+  private final Crew crew = new Crew("postgres-copy");
+  private final Map<Relation.SourceTable, Long> oids = new LinkedHashMap<>();
+  private final Map<Long, Deque<Change>> changes = new HashMap<>();
+  private final Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
+  private final Future<?> work;
+  private long bytes;
+
+  record Change(ByteBuffer message, @Nullable RowLayout layout, UpstreamCommit commit) {}
+
+  /** A table has either been copied or refused. */
+  record Outcome(
+      Relation.SourceTable table, @Nullable CopiedTable copied, @Nullable String refusal) {}
+
+  /** See {@link TableCopy#copy} for the order. */
+  NewTables(
+      List<Relation.SourceTable> tables,
+      PostgresSource source,
+      UpstreamCatalog catalog,
+      Handoff handoff,
+      long firstOrder)
+      throws SQLException {
+    this.source = source;
+    this.handoff = handoff;
+    for (Relation.SourceTable table : tables) {
+      long oid = catalog.oidOf(table);
+      oids.put(table, oid);
+      changes.put(oid, new ArrayDeque<>());
+    }
+    Map<Relation.SourceTable, Long> all = new LinkedHashMap<>(oids);
+    work =
+        crew.start(() -> {
+          for (Map.Entry<Relation.SourceTable, Long> each : all.entrySet()) {
+            outcomes.add(copy(each.getKey(), each.getValue(), firstOrder));
+          }
+          return all.size();
+        });
+  }
+
+  private Outcome copy(Relation.SourceTable table, long oid, long firstOrder)
+      throws SQLException, InterruptedException {
+    try (Connection exporter = crew.keep(source.replicate("tidemark copy"));
+        Connection lead = crew.keep(source.connect())) {
+      Slot.Exported snapshot =
+          Slot.create(exporter, "tidemark_copy_" + SlotOptions.newOwner(), true);
+      TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
+      return new Outcome(table, copy.copy(copy.prepare(table, oid), firstOrder), null);
+    } catch (SqlException e) {
+      return new Outcome(table, null, e.getMessage());
+    } catch (SQLException e) {
+      if (Queries.passes(e)) {
+        throw e;
+      }
+      return new Outcome(table, null, "PostgreSQL refuses the copy: " + Queries.reasonOf(e));
+    }
+  }
+
+  void keep(long oid, ByteBuffer message, @Nullable RowLayout layout, UpstreamCommit commit) {
+    Deque<Change> waiting = changes.isEmpty() ? null : changes.get(oid);
+    if (waiting != null) {
+      waiting.add(new Change(message, layout, commit));
+      bytes += message.limit() + CHANGE_OVERHEAD_BYTES;
+    }
+  }
+
+  boolean isFull() {
+    return bytes > ROOM_BYTES;
+  }
+
+  /** Returns the next table that is over, if any. Throws if the copies have to begin anew. */
+  @Nullable Outcome nextOutcome() throws SQLException, InterruptedException {
+    if (work.isDone()) {
+      var _ = Crew.resultOf(work);
+    }
+    return outcomes.poll();
+  }
+
+  /** Returns the changes that a table which is over has had, and keeps no more for it. */
+  List<Change> takeChanges(Relation.SourceTable table) {
+    Long oid = requireNonNull(oids.remove(table));
+    List<Change> taken = List.copyOf(requireNonNull(changes.get(oid)));
+    if (!oids.containsValue(oid)) {
+      changes.remove(oid);
+      taken.forEach(change -> bytes -= change.message.limit() + CHANGE_OVERHEAD_BYTES);
+    }
+    return taken;
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+  }
+}

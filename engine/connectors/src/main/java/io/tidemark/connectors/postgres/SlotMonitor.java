@@ -1,0 +1,95 @@
+package io.tidemark.connectors.postgres;
+
+import io.tidemark.connectors.ProgressKeeper;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SecretOptions;
+import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.progress.SlotState;
+import io.tidemark.runtime.Clock;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps asking PostgreSQL where its log ends. The reader finds out which server that is. */
+public final class SlotMonitor implements SourceMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(SlotMonitor.class);
+  private static final Duration BETWEEN_RELEASES = Duration.ofSeconds(2);
+  private static final Duration LONGEST_RELEASE = Duration.ofHours(1);
+
+  private final Relation.Source source;
+  private final Clock clock;
+  private final SlotKeeper keeper = new SlotKeeper();
+  private final Crew crew = new Crew("postgres-monitor");
+  private volatile Finding latest;
+
+  public SlotMonitor(Relation.Source source, Clock clock) {
+    this.source = source;
+    this.clock = clock;
+    Optional<String> missing = SecretOptions.missingFrom(source.options());
+    latest = new Unreachable(missing.orElse("it has not answered yet"));
+    if (missing.isEmpty()) {
+      var _ = crew.start(this::watch);
+    }
+  }
+
+  private boolean watch() throws InterruptedException {
+    PostgresSource upstream = new PostgresSource(source);
+    while (true) {
+      try (Connection connection = crew.keep(upstream.connect())) {
+        while (true) {
+          latest = ask(connection);
+          Thread.sleep(ROUND.minusNanos(Math.floorMod(clock.nanos(), ROUND.toNanos())));
+        }
+      } catch (SQLException e) {
+        latest = new Unreachable(Queries.reasonOf(e));
+      }
+      Thread.sleep(ROUND.multipliedBy(2));
+    }
+  }
+
+  private Finding ask(Connection connection) throws SQLException {
+    SlotState read = keeper.committed();
+    long askedMillis = clock.wallMillis();
+    long lsn = UpstreamServer.flushedLsn(connection);
+    return lsn < read.lsn()
+        ? new Unreachable("the server's log ends before what was read")
+        : new Found(
+            SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
+  }
+
+  @Override
+  public Finding latest() {
+    return latest;
+  }
+
+  @Override
+  public ProgressKeeper keeper() {
+    return keeper;
+  }
+
+  @Override
+  public void dropped() {
+    var _ = new Crew("postgres-release").start(this::release);
+  }
+
+  private boolean release() throws InterruptedException {
+    for (long left = LONGEST_RELEASE.dividedBy(BETWEEN_RELEASES); left > 0; left--) {
+      // The gateway tries first, and a reader may be making the slot just now.
+      Thread.sleep(BETWEEN_RELEASES);
+      if (PostgresSource.release(source)) {
+        return true;
+      }
+    }
+    LOG.warn("Drop replication slot {} of {} by hand", SlotOptions.of(source).slot(), source);
+    return false;
+  }
+
+  @Override
+  public void close() {
+    crew.close();
+  }
+}

@@ -1,0 +1,235 @@
+package io.tidemark.connectors.postgres;
+
+import com.google.common.collect.Maps;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.SlotOrders;
+import io.tidemark.plan.progress.SlotState;
+import io.tidemark.plan.progress.SlotState.CopiedTable;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/** One attempt to read a slot from a state on. It runs on one thread, until something fails. */
+final class SlotSession {
+  /** Each check of the catalog costs PostgreSQL a query, and changes wait for the next. */
+  private static final long CHECK_NANOS = Duration.ofMillis(40).toNanos();
+
+  private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration BUSY_PAUSE = Duration.ofMillis(2);
+  private static final Duration QUIET_PAUSE = Duration.ofMillis(20);
+
+  /** The server sends a keepalive well within this, but a message must not take longer. */
+  private static final Duration STALL = Duration.ofMinutes(1);
+
+  private final PostgresSource source;
+  private final List<Relation.SourceTable> tables;
+  private final Clock clock;
+  private final Crew crew;
+  private final Handoff handoff;
+  private final Supplier<SlotOrders> orders;
+
+  SlotSession(
+      PostgresSource source,
+      List<Relation.SourceTable> tables,
+      Clock clock,
+      Crew crew,
+      Handoff handoff,
+      Supplier<SlotOrders> orders) {
+    this.source = source;
+    this.tables = tables;
+    this.clock = clock;
+    this.crew = crew;
+    this.handoff = handoff;
+    this.orders = orders;
+  }
+
+  /**
+   * Throws a {@link SqlException} if the source cannot go on, and otherwise what another attempt
+   * may overcome.
+   *
+   * @param onReady hears that the slot answers
+   */
+  void run(SlotState delivered, Runnable onReady) throws SQLException, InterruptedException {
+    long millis = orders.get().millis();
+    try (Connection control = crew.keep(source.connect());
+        Connection replication =
+            crew.keep(source.replicate(Slot.holderName(source.slot, millis)))) {
+      UpstreamServer server = UpstreamServer.of(control, source.publication);
+      UpstreamCatalog catalog = new UpstreamCatalog(control, source.publication);
+      Slot slot = new Slot(control, source.slot);
+      boolean isNew = delivered.snapshot() != source.slot.snapshot();
+      if (!isNew && !server.identity().equals(delivered.server())) {
+        throw Queries.refusal("there is another server or database at its address");
+      }
+      server.requireUsable();
+      if (!isNew && UpstreamServer.flushedLsn(control) < delivered.lsn()) {
+        throw Queries.refusal("the server's log ends before what was read, so it is an older copy");
+      }
+      if (!slot.take(millis)) {
+        throw new SQLException("another client is using replication slot " + source.slot.slot());
+      }
+      SlotState state = withoutDroppedTables(delivered);
+      if (isNew) {
+        slot.drop();
+        onReady.run();
+        state =
+            copyAll(state, server, Slot.create(replication, source.slot.slot(), false), catalog);
+      }
+      stream(state, slot.confirmedUpTo(state.lsn()), replication, catalog, onReady);
+    }
+  }
+
+  private SlotState withoutDroppedTables(SlotState state) {
+    List<RelationId> ids = tables.stream().map(Relation::id).toList();
+    return state
+        .withTables(new TreeMap<>(Maps.filterKeys(state.tables(), ids::contains)))
+        .withRefused(new TreeMap<>(Maps.filterKeys(state.refused(), ids::contains)));
+  }
+
+  /** Copies the tables that have had rows, under the snapshot of a new slot. */
+  private SlotState copyAll(
+      SlotState old, UpstreamServer server, Slot.Exported snapshot, UpstreamCatalog catalog)
+      throws SQLException, InterruptedException {
+    SortedMap<RelationId, CopiedTable> copied = new TreeMap<>();
+    try (Connection lead = crew.keep(source.connect())) {
+      TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
+      List<TableCopy.Prepared> all = new ArrayList<>();
+      for (Relation.SourceTable table : copiedIn(old)) {
+        all.add(copy.prepare(table, catalog.oidOf(table)));
+      }
+      handoff.addChanges(new Handoff.Chunk(List.of(), 0, old.withIsTorn(!all.isEmpty())));
+      for (TableCopy.Prepared table : all) {
+        copied.put(table.table().id(), copy.copy(table, old.events()));
+      }
+    }
+    SlotState fresh =
+        SlotState.FIRST
+            .with()
+            .snapshot(source.slot.snapshot())
+            .server(server.identity())
+            .lsn(snapshot.lsn())
+            .shift(Math.max(0, old.offset() - snapshot.lsn()))
+            .events(old.events())
+            .tables(copied)
+            .refused(old.refused())
+            .build();
+    handoff.addChanges(new Handoff.Chunk(List.of(), 0, fresh));
+    return fresh;
+  }
+
+  private List<Relation.SourceTable> copiedIn(SlotState state) {
+    return tables.stream().filter(table -> state.tables().containsKey(table.id())).toList();
+  }
+
+  private void stream(
+      SlotState state,
+      long confirmedLsn,
+      Connection replication,
+      UpstreamCatalog catalog,
+      Runnable onReady)
+      throws SQLException, InterruptedException {
+    List<Relation.SourceTable> added =
+        tables.stream()
+            .filter(table -> !state.tables().containsKey(table.id()))
+            .filter(table -> state.whyRefused(table.id()) == null)
+            .toList();
+    replication.setNetworkTimeout(Runnable::run, (int) STALL.toMillis());
+    PGReplicationStream stream =
+        replication
+            .unwrap(PGConnection.class)
+            .getReplicationAPI()
+            .replicationStream()
+            .logical()
+            .withSlotName(Queries.identifier(source.slot.slot()))
+            .withSlotOption("proto_version", 1)
+            .withSlotOption(
+                "publication_names", Queries.identifier(source.publication).replace("'", "''"))
+            .withStartPosition(LogSequenceNumber.valueOf(confirmedLsn))
+            // The driver would confirm the positions of keepalives, which no epoch has committed.
+            .withAutomaticFlush(false)
+            // It would take this for the socket's timeout too.
+            .withStatusInterval(0, TimeUnit.SECONDS)
+            .start();
+    try (NewTables newTables = new NewTables(added, source, catalog, handoff, state.events())) {
+      ChangeStream changes =
+          new ChangeStream(state, confirmedLsn, copiedIn(state), newTables, catalog, handoff);
+      changes.checkTables();
+      onReady.run();
+      try {
+        pump(stream, changes, newTables);
+      } catch (SqlException e) {
+        // The catalog knows the cause of a row that does not fit.
+        changes.checkTables();
+        throw e;
+      }
+    }
+  }
+
+  private void pump(PGReplicationStream stream, ChangeStream changes, NewTables newTables)
+      throws SQLException, InterruptedException {
+    long nowNanos = clock.nanos();
+    long dueNanos = nowNanos;
+    long checkedNanos = nowNanos;
+    long heardNanos = nowNanos;
+    while (!Thread.interrupted()) {
+      boolean reads = changes.hasRoom();
+      long askedNanos = nowNanos;
+      ByteBuffer message = reads ? stream.readPending() : null;
+      nowNanos = clock.nanos();
+      if (message != null) {
+        heardNanos = nowNanos;
+        changes.take(message);
+      } else if (nowNanos - askedNanos >= STALL.toNanos()) {
+        // The driver takes a timeout for silence, even in the middle of a message.
+        throw new SQLException("the server has stopped sending");
+      } else if (reads) {
+        changes.reach(stream.getLastReceiveLSN().asLong());
+      }
+      boolean isDue = nowNanos - dueNanos >= 0 || (message != null && changes.needsCheck());
+      if (isDue && (message == null || !changes.isInTransaction() || changes.hasUnchecked())) {
+        if (!changes.isInTransaction() || newTables.isFull()) {
+          changes.adoptNewTables();
+        }
+        boolean checks = changes.hasUnchecked() || nowNanos - checkedNanos > QUIET_NANOS;
+        if (checks) {
+          changes.check();
+          checkedNanos = nowNanos;
+        }
+        confirm(stream, checks);
+        nowNanos = clock.nanos();
+        dueNanos = nowNanos + CHECK_NANOS;
+      } else if (message == null) {
+        Thread.sleep(nowNanos - heardNanos > QUIET_NANOS && reads ? QUIET_PAUSE : BUSY_PAUSE);
+      }
+    }
+    throw new InterruptedException();
+  }
+
+  /** A status also keeps the server from giving up on a reader that has no room. */
+  private void confirm(PGReplicationStream stream, boolean evenIfSame) throws SQLException {
+    SlotState committed = orders.get().committed();
+    boolean isNews =
+        committed.snapshot() == source.slot.snapshot()
+            && committed.lsn() > stream.getLastFlushedLSN().asLong();
+    if (isNews) {
+      stream.setFlushedLSN(LogSequenceNumber.valueOf(committed.lsn()));
+      stream.setAppliedLSN(LogSequenceNumber.valueOf(committed.lsn()));
+    }
+    if (isNews || evenIfSame) {
+      stream.forceUpdateStatus();
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidemark.connectors.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.TableMarks;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Asks PostgreSQL's catalog about the tables of one publication. */
+record UpstreamCatalog(Connection connection, String publication) {
+  /** It is one statement, so that all it says is of one moment. */
+  private static final String TABLES =
+      """
+      SELECT c.oid, c.oid::regclass::text AS name, c.relfilenode, k.oid AS key, k.conkey::int[] AS key_columns,
+        p.oid || '/' || p.xmin AS publication,
+        array_remove(ARRAY[CASE WHEN p.puballtables THEN 'all' END, 'table ' || r.oid,
+          (SELECT 'schema ' || n.oid || '/' || coalesce(d.xmin::text, '') FROM pg_publication_namespace n
+             LEFT JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = c.oid
+               AND d.refclassid = 'pg_namespace'::regclass
+           WHERE n.pnpubid = p.oid AND n.pnnspid = c.relnamespace)], NULL) AS ways,
+        CASE
+          WHEN c.relkind = 'p' OR c.relispartition THEN 'is partitioned or a partition, and the stream does not show all changes of those'
+          WHEN c.relkind <> 'r' THEN 'is not an ordinary table'
+          WHEN c.relpersistence <> 'p' THEN 'is unlogged; make it LOGGED'
+          WHEN EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) THEN 'has tables that inherit from it'
+          WHEN k.oid IS NULL THEN 'has no primary key; add one'
+          WHEN k.condeferrable THEN 'has a deferrable primary key, which cannot identify rows'
+          WHEN c.relreplident NOT IN ('d', 'f') THEN 'needs REPLICA IDENTITY DEFAULT or FULL'
+          WHEN r.prqual IS NOT NULL THEN 'has a row filter in the publication; publish it whole'
+          WHEN r.prattrs IS NOT NULL THEN 'has a column list in the publication; publish it whole'
+          WHEN NOT has_table_privilege(c.oid, 'SELECT') THEN 'may not be read (permission denied); GRANT SELECT on it to ' || current_user
+          WHEN row_security_active(c.oid) THEN 'has row security, which the stream ignores; give BYPASSRLS to ' || current_user
+        END AS obstacle,
+        a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text::bigint AS version, a.attgenerated <> '' AS generated,
+        (SELECT typname FROM pg_type WHERE oid = a.atttypid) AS type
+      FROM pg_class c
+        JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+        LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
+        LEFT JOIN pg_publication p ON p.pubname = ?
+        LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = c.oid
+      WHERE c.oid = ANY (?::oid[])
+      ORDER BY c.oid, a.attnum\
+      """;
+
+  /** The labels and fields of some types and of all within them, oldest label first. */
+  private static final String PARTS =
+      """
+      WITH RECURSIVE within(type) AS (
+        SELECT unnest(?::oid[])
+        UNION
+        SELECT part FROM within JOIN pg_type t ON t.oid = within.type, LATERAL (
+          SELECT t.typbasetype UNION ALL SELECT t.typelem
+          UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+          UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
+        WHERE part >= 16384)
+      SELECT ARRAY(SELECT e.enumlabel::text FROM within JOIN pg_enum e ON e.enumtypid = within.type ORDER BY e.oid),
+        ARRAY(SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod) FROM within JOIN pg_type t ON t.oid = within.type
+          JOIN pg_attribute ON attrelid = t.typrelid AND attnum > 0 ORDER BY 1)\
+      """;
+
+  /** What the text of values of enums and composite types depends on. */
+  record TypeParts(List<String> labels, List<String> fields) {}
+
+  /** Returns the oid of the table that has the name now, or 0. */
+  long oidOf(Relation.SourceTable table) throws SQLException {
+    return Queries.number(
+        connection,
+        """
+        SELECT max(c.oid::bigint) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE n.nspname::text = ? AND c.relname::text = ?\
+        """,
+        table.upstreamSchema(),
+        table.upstreamName());
+  }
+
+  UpstreamTable table(long oid, Relation.SourceTable ours) throws SQLException {
+    UpstreamTable found = tables(List.of(oid)).get(oid);
+    if (found == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "table %s.%s does not exist in PostgreSQL"
+              .formatted(ours.upstreamSchema(), ours.upstreamName()));
+    }
+    return found;
+  }
+
+  /** Returns those of some tables that exist, by their oids. */
+  Map<Long, UpstreamTable> tables(Collection<Long> oids) throws SQLException {
+    Map<Long, UpstreamTable> tables = new HashMap<>();
+    var _ =
+        Queries.all(
+            connection,
+            TABLES,
+            row -> {
+              long oid = row.getLong("oid");
+              if (!tables.containsKey(oid)) {
+                tables.put(oid, tableOf(row));
+              }
+              return requireNonNull(tables.get(oid)).attributes().add(attributeOf(row));
+            },
+            publication,
+            arrayOf(oids));
+    return tables;
+  }
+
+  private UpstreamTable tableOf(ResultSet row) throws SQLException {
+    Array key = row.getArray("key_columns");
+    List<String> ways = List.of((String[]) row.getArray("ways").getArray());
+    String obstacle = row.getString("obstacle");
+    return new UpstreamTable(
+        row.getLong("oid"),
+        row.getString("name"),
+        row.getLong("relfilenode"),
+        row.getLong("key"),
+        key == null ? List.of() : List.of((Integer[]) key.getArray()),
+        requireNonNullElse(row.getString("publication"), ""),
+        ways,
+        obstacle,
+        new ArrayList<>(),
+        publication);
+  }
+
+  private static UpstreamTable.Attribute attributeOf(ResultSet row) throws SQLException {
+    long type = row.getLong("atttypid");
+    int modifier = row.getInt("atttypmod");
+    return new UpstreamTable.Attribute(
+        row.getInt("attnum"),
+        new Column(
+            row.getString("attname"), UpstreamTypes.of(type, row.getString("type"), modifier)),
+        type << Integer.SIZE | Integer.toUnsignedLong(modifier),
+        row.getLong("version"),
+        row.getBoolean("generated"));
+  }
+
+  /** Takes types as {@link TableMarks} has them. */
+  TypeParts partsOf(List<Long> types) throws SQLException {
+    List<Long> own =
+        types.stream()
+            .map(type -> type >>> Integer.SIZE)
+            .filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID)
+            .toList();
+    return own.isEmpty()
+        ? new TypeParts(List.of(), List.of())
+        : Queries.all(
+                connection,
+                PARTS,
+                row ->
+                    new TypeParts(
+                        List.of((String[]) row.getArray(1).getArray()),
+                        List.of((String[]) row.getArray(2).getArray())),
+                arrayOf(own))
+            .getFirst();
+  }
+
+  /**
+   * Returns which transactions a query sees now. The stream can have a commit before that, for long
+   * if the commit waits for a standby.
+   */
+  IntPredicate visibleTransactions() throws SQLException {
+    String[] parts =
+        Queries.all(connection, "SELECT pg_current_snapshot()::text", row -> row.getString(1))
+            .getFirst()
+            .split("[:,]", -1);
+    int next = (int) Long.parseLong(parts[1]);
+    Set<Integer> running =
+        Stream.of(parts)
+            .skip(2)
+            .filter(xid -> !xid.isEmpty())
+            .map(xid -> (int) Long.parseLong(xid))
+            .collect(Collectors.toSet());
+    return xid -> xid - next < 0 && !running.contains(xid);
+  }
+
+  private static String arrayOf(Collection<Long> oids) {
+    return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+}

@@ -1,0 +1,171 @@
+package io.tidemark.connectors.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.TableMarks;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table as PostgreSQL's catalog has it. Most components are those of {@link TableMarks}.
+ *
+ * @param name is quoted and has its schema
+ * @param obstacle why it cannot be followed, whichever of its columns are wanted
+ */
+record UpstreamTable(
+    long oid,
+    String name,
+    long file,
+    long key,
+    List<Integer> keyNumbers,
+    String publication,
+    List<String> ways,
+    @Nullable String obstacle,
+    List<Attribute> attributes,
+    String publicationName) {
+  record Attribute(int number, Column column, long type, long version, boolean isGenerated) {}
+
+  /** Returns our table with this one's columns and key. */
+  Relation.SourceTable describe(Relation.SourceTable ours) {
+    requireFollowable(attributes);
+    List<Integer> numbers = attributes.stream().map(Attribute::number).toList();
+    return ours.withColumns(attributes.stream().map(Attribute::column).toList())
+        .withPrimaryKey(keyNumbers.stream().map(numbers::indexOf).toList());
+  }
+
+  /** Matches our table's columns by name, for a copy. Those that are gone will be NULL. */
+  TableMarks marksFor(Relation.SourceTable ours, UpstreamCatalog catalog) throws SQLException {
+    List<Optional<Attribute>> matches =
+        ours.columns().stream()
+            .map(column -> find(each -> each.column.name().equals(column.name())))
+            .toList();
+    requireFollowable(matches.stream().flatMap(Optional::stream).toList());
+    for (int i = 0; i < matches.size(); i++) {
+      Column column = ours.columns().get(i);
+      SqlType theirs = matches.get(i).map(Attribute::column).orElse(column).type();
+      if (!UpstreamTypes.fits(theirs, column.type())) {
+        throw problem(
+            "has %s in column \"%s\", which does not fit %s; change it back, or drop table \"%s\" and create it again"
+                .formatted(
+                    TypeNames.declared(theirs),
+                    column.name(),
+                    TypeNames.declared(column.type()),
+                    ours.name()));
+      }
+    }
+    List<Integer> numbers =
+        matches.stream().map(each -> each.map(Attribute::number).orElse(0)).toList();
+    if (!Set.copyOf(keyNumbers)
+        .equals(ours.primaryKey().stream().map(numbers::get).collect(Collectors.toSet()))) {
+      throw problem(
+          "has another primary key; drop table \"%s\" and create it again".formatted(ours.name()));
+    }
+    List<Long> types = matches.stream().map(each -> each.map(Attribute::type).orElse(0L)).toList();
+    return marks(numbers, types, catalog.partsOf(types));
+  }
+
+  /** Returns the marks as they are now, or throws what has happened that the stream cannot show. */
+  TableMarks marksAfter(TableMarks before, Relation.SourceTable ours, UpstreamCatalog catalog)
+      throws SQLException {
+    for (int i = 0; i < ours.columns().size(); i++) {
+      int number = before.numbers().get(i);
+      String column = ours.columns().get(i).name();
+      Attribute now = find(each -> each.number == number).orElse(null);
+      if (number != 0 && (now == null || !now.column.name().equals(column))) {
+        throw problem(
+            "has had its column \"%s\" dropped or renamed, which a new snapshot fills with NULL unless it is back"
+                .formatted(column));
+      }
+      if (now != null && now.type != before.types().get(i)) {
+        throw problem("has had the type of its column \"%s\" altered".formatted(column));
+      }
+    }
+    if (!publication.equals(before.publication())) {
+      throw Queries.refusal(
+          "publication \"%s\" was altered or dropped, and may have omitted changes"
+              .formatted(publicationName));
+    }
+    if (Collections.disjoint(ways, before.ways())) {
+      throw problem(
+          "has left publication \"%s\", at least for a moment".formatted(publicationName));
+    }
+    requireFollowable(List.of());
+    if (key != before.key()) {
+      throw problem("has had its primary key dropped or replaced");
+    }
+    UpstreamCatalog.TypeParts parts = catalog.partsOf(before.types());
+    TableMarks now = marks(before.numbers(), before.types(), parts);
+    if (now.file() != before.file() && now.columnVersions() != before.columnVersions()) {
+      throw problem("was rewritten while a column was altered, as by ALTER COLUMN ... TYPE");
+    }
+    if (now.fields() != before.fields()
+        || hash(parts.labels().stream().limit(before.labelCount())) != before.labels()) {
+      throw problem("has a column whose enum or composite type was altered");
+    }
+    return now;
+  }
+
+  private TableMarks marks(
+      List<Integer> numbers, List<Long> types, UpstreamCatalog.TypeParts parts) {
+    return new TableMarks(
+        oid,
+        file,
+        key,
+        publication,
+        ways,
+        numbers,
+        types,
+        hash(
+            attributes.stream()
+                .filter(each -> numbers.contains(each.number))
+                .map(Attribute::version)),
+        hash(parts.fields().stream()),
+        parts.labels().size(),
+        hash(parts.labels().stream()));
+  }
+
+  private static long hash(Stream<?> values) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    values.forEach(each -> hasher.putString(each.toString(), UTF_8).putByte((byte) 0));
+    return hasher.hash().asLong();
+  }
+
+  private void requireFollowable(List<Attribute> wanted) {
+    if (obstacle != null) {
+      throw problem(obstacle);
+    }
+    if (ways.isEmpty()) {
+      throw problem(
+          "is not in publication \"%s\"; add it with ALTER PUBLICATION".formatted(publicationName));
+    }
+    for (Attribute each : wanted) {
+      if (each.isGenerated) {
+        throw problem(
+            "has the generated column \"%s\", which the stream leaves out"
+                .formatted(each.column.name()));
+      }
+    }
+  }
+
+  private Optional<Attribute> find(Predicate<Attribute> wanted) {
+    return attributes.stream().filter(wanted).findAny();
+  }
+
+  private SqlException problem(String what) {
+    return Queries.refusal("PostgreSQL's table " + name + " " + what);
+  }
+}

@@ -1,0 +1,64 @@
+package io.tidemark.connectors.postgres;
+
+import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives PostgreSQL's types their counterparts. */
+final class UpstreamTypes {
+  /** The oids of the types that users make begin here. */
+  static final long FIRST_USER_OID = 16_384;
+
+  /** A modifier of a length or a precision includes the header of a value. */
+  private static final int HEADER = 4;
+
+  private UpstreamTypes() {}
+
+  /** Returns text for a type that has none. */
+  static SqlType of(long oid, String name, int modifier) {
+    boolean isArray = name.startsWith("_");
+    Optional<SqlType> type =
+        oid < FIRST_USER_OID ? scalar(name.substring(isArray ? 1 : 0), modifier) : Optional.empty();
+    return type.map(each -> isArray ? SqlType.arrayOf(each) : each).orElse(SqlType.TEXT);
+  }
+
+  private static Optional<SqlType> scalar(String name, int modifier) {
+    if (modifier < 0) {
+      return TypeNames.find(name);
+    }
+    int size = modifier - HEADER;
+    return switch (name) {
+      case "numeric" ->
+          Optional.of(
+              (size & 0xffff) <= size >> 16
+                  ? SqlType.numeric(size >> 16, size & 0xffff)
+                  : SqlType.NUMERIC);
+      case "bpchar" -> Optional.of(SqlType.character(size));
+      case "varchar" -> TypeNames.find(name).map(type -> type.withPrecision(size));
+      case "time", "timestamp", "timestamptz" ->
+          TypeNames.find(name).map(type -> modifier < 6 ? type.withPrecision(modifier) : type);
+      default -> TypeNames.find(name);
+    };
+  }
+
+  /** Returns whether each value of a type either fits a column as it is, or fails to be read. */
+  static boolean fits(SqlType theirs, SqlType ours) {
+    return ours.equals(theirs)
+        || ours.equals(SqlType.TEXT)
+        || (isInteger(theirs) && (isInteger(ours) || ours.kind() == SqlType.Kind.NUMERIC))
+        || (isText(theirs) && isText(ours))
+        || (theirs.kind() == SqlType.Kind.NUMERIC
+            && ours.kind() == SqlType.Kind.NUMERIC
+            && (ours.scale() == SqlType.ANY
+                || (theirs.scale() != SqlType.ANY && theirs.scale() <= ours.scale())));
+  }
+
+  private static boolean isInteger(SqlType type) {
+    return List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT).contains(type);
+  }
+
+  private static boolean isText(SqlType type) {
+    return type.equals(SqlType.TEXT) || (type.kind() == SqlType.Kind.VARCHAR && !type.isPadded());
+  }
+}
