@@ -13,6 +13,7 @@ import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
 import io.tidemark.bench.peakday.FraudCommand;
 import io.tidemark.bench.peakday.PeakDayCommand;
+import io.tidemark.bench.postgres.PostgresCommand;
 import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import io.tidemark.bench.replace.ReplaceCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.Command;
       NexmarkCommand.class,
       FlinkCommand.class,
       SourcesCommand.class,
+      PostgresCommand.class,
       SinksCommand.class
     })
 public final class Bench {
