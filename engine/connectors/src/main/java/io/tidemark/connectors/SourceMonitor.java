@@ -65,6 +65,7 @@ public interface SourceMonitor extends AutoCloseable {
     /** Returns why a look since that time could not make them whole, or null. */
     @Nullable String refusalSince(long millis);
   }
+
   /** Says that the source is gone for good, so that the log need keep nothing for it. */
   default void dropped() {}
 

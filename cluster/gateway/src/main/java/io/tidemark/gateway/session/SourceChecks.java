@@ -45,7 +45,10 @@ public record SourceChecks(
   /** Makes the checks of a node that reaches no PostgreSQL. */
   public SourceChecks(
       Consumer<Relation> validate,
-      BiFunction<Relation.Source, Integer, Relation.Source> completeColumns, FileCopies files, Executor executor) { this(validate, completeColumns, files, null, executor);
+      BiFunction<Relation.Source, Integer, Relation.Source> completeColumns,
+      FileCopies files,
+      Executor executor) {
+    this(validate, completeColumns, files, null, executor);
   }
 
   /** Asks its source's PostgreSQL for the columns of a new table. */
