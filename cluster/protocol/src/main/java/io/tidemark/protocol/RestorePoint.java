@@ -5,7 +5,7 @@ import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogRewrite;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.User;
 import io.tidemark.plan.state.RelationStatus;

@@ -1,7 +1,7 @@
 package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.source.SourceFailure;

@@ -4,7 +4,7 @@ import io.tidemark.connectors.postgres.PostgresSource;
 import io.tidemark.connectors.standard.StandardConnectors;
 import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.postgres;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.TableChanges;
+import io.tidemark.plan.upstream.TableChanges;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

@@ -3,7 +3,7 @@ package io.tidemark.connectors.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
 import io.tidemark.types.SqlException;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.net.URLEncoder;

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.postgres;
 
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.sql.Connection;

@@ -4,7 +4,7 @@ import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.runtime.Clock;
 import java.sql.Connection;

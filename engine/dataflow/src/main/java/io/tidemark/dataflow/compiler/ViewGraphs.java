@@ -20,7 +20,7 @@ import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.plan.catalog.TableChanges;
+import io.tidemark.plan.upstream.TableChanges;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.storage.TableId;

@@ -10,7 +10,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.TableChanges;
+import io.tidemark.plan.upstream.TableChanges;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;

@@ -257,7 +257,7 @@ public sealed interface Statement
    * @param reject the event at which it has stopped, if it is to go on without that
    * @param mirror null unless it is to follow a mirror. It is empty until the leader has compared
    *     that, and then the value of {@link io.tidemark.plan.source.Mirrors#OPTION}.
-   * @param newOwner null unless it is to copy its tables anew; see {@link SlotOptions#copiedAgain}
+   * @param newOwner null unless it is to copy its tables anew; it then names a restored one
    */
   record PauseSource(
       QualifiedName name,

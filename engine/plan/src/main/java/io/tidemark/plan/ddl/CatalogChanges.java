@@ -10,7 +10,7 @@ import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;

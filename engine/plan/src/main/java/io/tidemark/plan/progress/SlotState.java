@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a PostgreSQL source has come. It is all that a reader needs in order to go on.
  *
- * @param snapshot the {@link io.tidemark.plan.catalog.SlotOptions#snapshot} that its slot was made
+ * @param snapshot the {@link io.tidemark.plan.upstream.SlotOptions#snapshot} that its slot was made
  *     for, or 0 before the first
  * @param server tells the database from those of other servers
  * @param lsn the tables have all transactions whose commits begin before this
  * @param shift is added to that to give the offset, which must not fall for another server
- * @param events the {@link io.tidemark.plan.catalog.TableChanges#ORDER} of the next event
+ * @param events the {@link io.tidemark.plan.upstream.TableChanges#ORDER} of the next event
  * @param last the last transaction that was read whole
  * @param open the transaction of which the tables have a part
  * @param applied how many of its messages that is

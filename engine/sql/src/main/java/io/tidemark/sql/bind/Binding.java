@@ -15,7 +15,7 @@ import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;

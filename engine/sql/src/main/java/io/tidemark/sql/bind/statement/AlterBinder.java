@@ -7,7 +7,7 @@ import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.FieldNames;

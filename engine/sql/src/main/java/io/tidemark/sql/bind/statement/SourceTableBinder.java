@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.SlotOptions;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;

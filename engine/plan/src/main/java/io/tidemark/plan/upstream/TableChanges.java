@@ -1,4 +1,6 @@
-package io.tidemark.plan.catalog;
+package io.tidemark.plan.upstream;
+
+import io.tidemark.plan.catalog.Relation;
 
 import io.tidemark.types.SqlType;
 import java.util.List;
