@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.TailDoubt;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.runtime.Clock;

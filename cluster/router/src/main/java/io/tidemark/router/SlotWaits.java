@@ -1,12 +1,12 @@
 package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.runtime.Loop;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.source.FileCopies;
+import io.tidemark.plan.upstream.SlotOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

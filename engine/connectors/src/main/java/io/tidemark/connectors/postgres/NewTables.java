@@ -3,9 +3,9 @@ package io.tidemark.connectors.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.SqlException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;

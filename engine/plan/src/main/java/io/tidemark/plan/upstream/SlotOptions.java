@@ -1,7 +1,6 @@
 package io.tidemark.plan.upstream;
 
 import io.tidemark.plan.catalog.Relation;
-
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;

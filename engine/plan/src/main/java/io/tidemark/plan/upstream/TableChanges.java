@@ -1,7 +1,6 @@
 package io.tidemark.plan.upstream;
 
 import io.tidemark.plan.catalog.Relation;
-
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.stream.Stream;

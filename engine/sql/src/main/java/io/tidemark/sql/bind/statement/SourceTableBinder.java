@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.grammar.SqlParser.CreateBareSourceContext;
