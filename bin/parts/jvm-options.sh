@@ -143,8 +143,18 @@ use_class_cache() {
     CLASSPATH=$jars
   elif [[ $1 == prepare ]]; then
     # Linked ahead of time, every class would be loaded by every node, also those of other roles.
-    options+=("-XX:AOTCacheOutput=$cache" -Xlog:aot=off -XX:-AOTClassLinking)
+    options+=("-XX:AOTCacheOutput=$cache.$$" -Xlog:aot=off -XX:-AOTClassLinking)
     export TIDEMARK_LOG_LEVEL=ERROR
     CLASSPATH=$jars
+    new_cache=$cache
+  elif [[ -w ${cache%/*} ]]; then
+    options+=("-Dtidemark.missingCache=$cache")
   fi
+}
+
+# Runs the command that makes the cache. A node may start meanwhile, and must not find half of it.
+make_class_cache() {
+  trap 'rm -f "$new_cache.$$"*' EXIT
+  "$@"
+  mv "$new_cache.$$" "$new_cache"
 }

@@ -11,6 +11,7 @@ import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.backup.UnfinishedRestore;
 import io.tidemark.server.credentials.Credentials;
+import io.tidemark.server.local.ClassCache;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.Standby;
@@ -282,6 +283,7 @@ final class NodeCommand implements Callable<Integer> {
     if (createCluster && config.roles().contains(Role.COORDINATOR)) {
       Node.formatIfNew(config);
     }
+    ClassCache.makeInBackground(config.memoryBytes());
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
   }
 

@@ -201,8 +201,7 @@ public final class ClusterFolder {
   /** Without the cache of classes the nodes only start more slowly, so a failure is just logged. */
   private Process prepare() throws IOException {
     long memoryBytes = nodes(description()).getLast().config().memoryBytes();
-    return new ProcessBuilder(NodeProcess.launcher(), "prepare", "--memory=" + memoryBytes)
-        .redirectErrorStream(true)
+    return ClassCache.command(memoryBytes)
         .redirectOutput(root.resolve("prepare.log").toFile())
         .start();
   }

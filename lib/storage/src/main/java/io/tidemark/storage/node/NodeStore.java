@@ -241,7 +241,7 @@ final class NodeStore implements Store {
     long wanted = Math.max(files.log.bytes() / BYTES_PER_LOADER, stored / SEGMENTS_PER_LOADER);
     List<Loop> loaders = new ArrayList<>();
     while (loaders.size() < Math.min(MAX_LOADERS, wanted)) {
-      loaders.add(opener.bulkLoop("store-loader-" + loaders.size()));
+      loaders.add(opener.laneLoop("store-loader-" + loaders.size()));
     }
     try {
       new Restart(this, new ParallelJobs(loaders)).load();

@@ -57,6 +57,10 @@ public final class StoreOpener implements Supplier<Store> {
     return loops.computeIfAbsent(name, platform::newLoop);
   }
 
+  Loop laneLoop(String name) {
+    return loops.computeIfAbsent(name, platform::newLaneLoop);
+  }
+
   Loop bulkLoop(String name) {
     return loops.computeIfAbsent(name, platform::newBulkLoop);
   }
