@@ -54,6 +54,12 @@ public interface Shard {
   Export export(Stamp theirHead, Stamp committed);
 
   /**
+   * Does the same for a replica that only has to get up to date soon. It gets all rows, if those
+   * are quicker to take in than the deltas that it has missed.
+   */
+  Export exportQuickest(Stamp theirHead, Stamp committed);
+
+  /**
    * Starts to take in an export. Nothing else may change this replica until the import is closed.
    */
   Import beginImport();

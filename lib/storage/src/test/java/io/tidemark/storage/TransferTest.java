@@ -32,6 +32,29 @@ class TransferTest extends StoreStory {
   }
 
   @Test
+  void oneThatHasMissedManyChangesOfTheSameRowsGetsThoseRowsOnce() {
+    TestNode busy = new TestNode(simulation, "c", new StoreLimits(1 << 30, 1 << 30, 0));
+    Shard source = busy.store.create(0);
+    var _ = TestNode.transfer(source, target, source.seal(new Stamp(1, 1)).stamp());
+    for (int epoch = 2; epoch <= 100; epoch++) {
+      String value = Integer.toString(epoch).repeat(60);
+      Rows.putAll(source, STOCK, Rows.keys(100), _ -> value);
+      Stamp stamp = source.seal(new Stamp(1, epoch)).stamp();
+      busy.store.retain(new Retention(stamp, epoch, new long[0], _ -> false));
+    }
+    settle();
+
+    try (Shard.Export forBackup = source.export(target.head(), source.head())) {
+      assertThat(forBackup.next()).hasSizeGreaterThan(500_000);
+    }
+    try (Shard.Export export = source.exportQuickest(target.head(), source.head())) {
+      assertThat(TestNode.transfer(export, target)).isLessThan(50_000);
+    }
+    assertThat(Rows.scan(target.snapshot(source.head()), STOCK))
+        .isEqualTo(Rows.scan(source.snapshot(source.head()), STOCK));
+  }
+
+  @Test
   void aNewReplicaGetsThePinnedVersionsAndKeepsThemThroughARestart() {
     Rows.put(shard(), STOCK, "item 1", "old");
     Stamp pin = commit();

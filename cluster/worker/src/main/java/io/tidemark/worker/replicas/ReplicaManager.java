@@ -119,9 +119,12 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
       committed = notice.stamp();
       storings.headMap(committed.epoch(), true).clear();
       // Far behind, the tables will be fresh sooner with this worker back at work than without.
+      // One that is at work only fetches stand-ins, which would take the time that it is short of.
       Timings timings = placement.grid().timings();
-      pace.setBehind(
-          timings.isBehind(notice.lagMillis()) && !timings.isFarBehind(notice.lagMillis()));
+      boolean isMissed =
+          timings.isFarBehind(notice.lagMillis())
+              && !placement.memberNodes().contains(context.self());
+      pace.setBehind(timings.isBehind(notice.lagMillis()) && !isMissed);
     }
   }
 

@@ -46,11 +46,15 @@ final class Exporter implements Shard.Export {
 
   private static final int EPOCH_COST_BYTES_PER_REPLICA = 8;
 
+  /** A delta has more rows in a byte than a segment has, and its receiver logs it again. */
+  private static final int COST_OF_DELTA_BYTE = 4;
+
   private final NodeStore store;
   private final NodeFiles files;
   private final StoredReplica replica;
   private final Stamp theirHead;
   private final EpochState firstEnd;
+  private final long deltaBytes;
   private final Output out = new Output();
   private final Deque<StoredReplica.Logged> deltas = new ArrayDeque<>();
 
@@ -71,7 +75,9 @@ final class Exporter implements Shard.Export {
   private int rounds;
   private long roundBytes;
 
-  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, EpochState end) {
+  /** Takes the size that each missed delta is to count with against the segments. */
+  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, EpochState end, long deltaBytes) {
+    this.deltaBytes = deltaBytes;
     this.store = store;
     this.files = store.files;
     this.replica = replica;
@@ -174,7 +180,10 @@ final class Exporter implements Shard.Export {
 
   /** A transfer takes a time that follows the replica's size, however many epochs have gone by. */
   private boolean costsMoreThanTheSegments(Stamp after, Stamp last) {
-    long epochBytes = EPOCH_COST_BYTES + (long) EPOCH_COST_BYTES_PER_REPLICA * store.replicaCount();
+    long epochBytes =
+        EPOCH_COST_BYTES
+            + (long) EPOCH_COST_BYTES_PER_REPLICA * store.replicaCount()
+            + COST_OF_DELTA_BYTE * deltaBytes;
     return files.skipped.countBetween(after.epoch(), last.epoch()) * epochBytes
         > SEGMENT_COST_BYTES + replica.state.stack().fileBytes() + replica.state.size().liveBytes();
   }

@@ -128,11 +128,20 @@ final class NodeShard implements Shard {
 
   @Override
   public Export export(Stamp theirHead, Stamp committed) {
+    return export(theirHead, committed, 0);
+  }
+
+  @Override
+  public Export exportQuickest(Stamp theirHead, Stamp committed) {
+    return export(theirHead, committed, replica.usualDeltaBytes);
+  }
+
+  private Export export(Stamp theirHead, Stamp committed, long deltaBytes) {
     StoredReplica source = replica;
     boolean theyAreAhead =
         theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
     return new Exporter(
-        store, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed));
+        store, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed), deltaBytes);
   }
 
   @Override

@@ -27,6 +27,8 @@ final class StoredReplica {
   /** Repacking waits for its turn, so that the shards of a node do not all do it in one epoch. */
   private static final int REPACK_TURNS = 16;
 
+  private static final int AVERAGED_DELTAS = 16;
+
   final int shard;
   final long id;
   final ShardState state;
@@ -49,6 +51,9 @@ final class StoredReplica {
 
   /** How long to wait after that, whatever the estimate says. */
   volatile long collectionsBetweenEvictions;
+
+  /** About how many bytes its last deltas had. */
+  volatile long usualDeltaBytes;
 
   private final AtomicBoolean isClaimed = new AtomicBoolean();
 
@@ -238,6 +243,7 @@ final class StoredReplica {
   }
 
   private void log(EpochState predecessor, byte[] delta) {
+    usualDeltaBytes = (usualDeltaBytes * (AVERAGED_DELTAS - 1) + delta.length) / AVERAGED_DELTAS;
     EpochState head = state.head();
     head.logPosition =
         files.append(
