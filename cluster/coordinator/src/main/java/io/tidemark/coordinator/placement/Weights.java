@@ -26,8 +26,10 @@ final class Weights {
    *
    * @param felt the weight that its lanes show by now
    * @param fair the weight at which it would be as busy as the median
+   * @param floor how busy a newcomer's lanes are without any weight, since they apply the others'
+   *     deltas. It is forgotten at a full weight.
    */
-  private record Speed(double felt, double fair) {}
+  private record Speed(double felt, double fair, double floor) {}
 
   Weights(List<Member> members) {
     members.forEach(member -> weights.put(member.node(), member.weight()));
@@ -69,10 +71,15 @@ final class Weights {
     int weight = of(node);
     Speed last = speeds.get(node);
     double felt = last == null ? weight : fade(last.felt, weight);
-    double ratio = median / Math.max(busy, median / Member.FULL_WEIGHT);
+    double floor =
+        weight == Member.FULL_WEIGHT
+            ? 0
+            : Math.min(busy, last != null ? last.floor : weight == PlacementLimits.WEIGHT_STEP ? busy : 0);
+    double ratio =
+        Math.max(0, median - floor) / Math.max(busy - floor, median / Member.FULL_WEIGHT);
     double fair = Math.min(2 * Member.FULL_WEIGHT, median == 0 ? felt : felt * ratio);
     fair = last == null ? fair : fade(last.fair, fair);
-    speeds.put(node, new Speed(felt, fair));
+    speeds.put(node, new Speed(felt, fair, floor));
     double limit = Math.max(PlacementLimits.ROOMY, PlacementLimits.UNEQUAL * median);
     if (busy > limit) {
       double kept = Math.clamp(fair, (1 - PlacementLimits.DEEPEST_CUT) * weight, weight);

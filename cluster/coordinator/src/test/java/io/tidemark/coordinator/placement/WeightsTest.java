@@ -74,6 +74,18 @@ class WeightsTest {
   }
 
   @Test
+  void theTimeThatItAppliesDeltasDoesNotHoldAReturningWorkerBack() {
+    weights.keepOnly(WORKERS.subList(0, 5));
+
+    for (int second = 0; second < 10; second++) {
+      WORKERS.forEach(worker -> busy.put(worker, 0.45 + 0.002 * weights.of(worker)));
+      weights.review(busy, true);
+    }
+
+    assertThat(weights.of(ODD)).isEqualTo(100);
+  }
+
+  @Test
   void aReturningWorkerTakesOnlyWhatItsColdCodeCanBear() {
     weights.keepOnly(WORKERS.subList(0, 5));
 
