@@ -115,8 +115,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final SchemaReviews schemaReviews;
   private final Steering pacing = new Steering();
   private final PartitionAssigner readers;
-  private final StallDetector stalls;
-  private final CutSurvey cuts;
+  private final Rollbacks rollbacks;
   private final WorkerReach reach;
   private final EarlyWarmUps rehearsals;
   private final long author;
@@ -194,8 +193,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);
     readers.inherit(state.history());
-    stalls = new StallDetector(clock);
-    cuts = new CutSurvey(platform.network(), clock, workers);
+    rollbacks = new Rollbacks(platform, state, workers, placementManager);
     reach = new WorkerReach(platform, workers, register, placementManager.trust());
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
@@ -389,7 +387,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     proposed = epoch.stamp();
     meter.observe();
-    stalls.committed(driver().orElseThrow().overdueNanos(), timings());
+    rollbacks.committed(driver().orElseThrow().overdueNanos());
   }
 
   @Override
@@ -448,16 +446,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     };
   }
 
-  /** Returns the former members whose last epochs have yet to commit. */
   private Set<NodeId> finishing() {
-    Set<NodeId> nodes = new HashSet<>();
-    driver()
-        .filter(driver -> !driver.isSettled())
-        .ifPresent(driver -> {
-          driver.working().forEach(member -> nodes.add(member.node()));
-          state.placement().memberNodes().forEach(nodes::remove);
-        });
-    return nodes;
+    return driver().map(EpochDriver::finishing).orElse(Set.of());
   }
 
   private void supervise() {
@@ -498,55 +488,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Starts a recovery, and returns false, if the uncommitted epochs cannot be finished. */
   private boolean canGoOn(EpochDriver driver) {
-    Optional<String> trouble =
-        placementManager
-            .failedNode(state.placement(), driver.working())
-            .map(node -> node + " failed or restarted");
-    // Before the first barrier a replica can still be admitted, but not while the leader abdicates.
-    if (trouble.isEmpty()
-        && (driver.hasBegun() || phase instanceof Abdicating)
-        && replicas().lacksReplicas()) {
-      trouble = Optional.of("a shard has too few copies");
-    }
-    trouble =
-        trouble
-            .or(driver::whyRollBack)
-            .or(() -> judgeHandOver(driver))
-            .or(() -> judgeStall(driver));
+    Optional<String> trouble = rollbacks.whyNow(driver, phase instanceof Abdicating);
     trouble.ifPresent(this::recover);
     return trouble.isEmpty();
-  }
-
-  /** To run the epochs again is quicker than to wait long for a slow worker's last ones. */
-  private Optional<String> judgeHandOver(EpochDriver driver) {
-    // A large cluster's rollback costs more.
-    long patienceNanos = PlacementLimits.LATE_COMMIT_NANOS + 4 * timings().overhead().toNanos();
-    return finishing().stream()
-        .filter(node -> placementManager.trust().leftOutFor(node).toNanos() > patienceNanos)
-        .filter(_ -> driver.overdueNanos() > timings().roundTrip().toNanos())
-        .sorted()
-        .findFirst()
-        .map(node -> node + " is slow to hand its work over");
-  }
-
-  /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
-  private Optional<String> judgeStall(EpochDriver driver) {
-    if (driver.overdueNanos() < PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()
-        && workers.isAnyBusy()) {
-      // It may be a relay, so the reports of all others would mislead.
-      stalls.excuse(driver.overdueNanos());
-      return Optional.empty();
-    }
-    cuts.consider(driver.holdup(), timings());
-    return stalls
-        .judge(driver.holdup().believing(workers::isPrompt), timings())
-        .map(verdict -> {
-          verdict.culprits().forEach(node -> placementManager.trust().withdraw(node, Cause.HANG));
-          return "the epoch after %d waits for %s"
-              .formatted(
-                  proposed.epoch(),
-                  verdict.culprits().isEmpty() ? "no worker in particular" : verdict.culprits());
-        });
   }
 
   /** Drops what is unfit. If the last move has taken effect, it also takes the next step. */
@@ -587,19 +531,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Goes on without one side of a cut, if a worker's answer shows one. */
   void surveyed(NodeId worker, ToCoordinator.Unreached answer) {
-    cuts.accept(worker, answer)
-        .ifPresent(cut -> {
-          if (!cuts.isUrgent()) {
-            placementManager.trust().keepOut(cut);
-            return;
-          }
-          placementManager.trust().takeSides(cut);
-          if (phase instanceof Running) {
-            recover(
-                "%s are cut off from %d other workers"
-                    .formatted(cut.smaller(), cut.larger().size()));
-          }
-        });
+    rollbacks.surveyed(worker, answer).filter(_ -> phase instanceof Running).ifPresent(this::recover);
   }
 
   /** Rolls back at once, and without the view if it keeps failing. */

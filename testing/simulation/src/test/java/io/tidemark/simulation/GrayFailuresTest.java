@@ -92,6 +92,16 @@ class GrayFailuresTest {
   }
 
   @Test
+  void aWorkerThatStopsAgainIsLeftOutBeforeItWakes() {
+    start(FIVE);
+    strike(GrayFault.HARD_STUTTER, 4);
+    nodes.simulation.runFor(ofMillis(1500));
+
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(4);
+    assertThat(nodes.node(4).isPaused()).isTrue();
+  }
+
+  @Test
   void oneEndOfABadLinkIsLeftOutAndNotTheLeader() {
     start(FIVE);
     strike(GrayFault.NARROW_LINK, leader);

@@ -197,6 +197,30 @@ class InterruptionsTest {
 
   @Test
   @Execution(CONCURRENT)
+  void soIsAReplicaWhoseLanesHang() {
+    SimulatedNode victim = victim(false);
+    victim.restart();
+    simulation.await(
+        "its copies",
+        PATIENCE,
+        () -> {
+          Placement now = placements.getLast();
+          return !now.memberNodes().contains(victim.id())
+              && now.shards().stream().anyMatch(shard -> shard.inSync().contains(victim.id()));
+        });
+    long generations = generations();
+    longestGap = Duration.ZERO;
+
+    victim.slowLoops(name -> name.startsWith("lane"), Duration.ofSeconds(20));
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(longestGap()).isBetween(Duration.ofSeconds(1), Duration.ofMillis(1500));
+    assertThat(generations()).isEqualTo(generations);
+    assertOnlyTouched(victim);
+  }
+
+  @Test
+  @Execution(CONCURRENT)
   void afterAPowerCutNoReplicaMovesBecauseItsWorkerIsSlowToLoad() {
     simulation.nodes().forEach(SimulatedNode::crash);
     List.of(node(4), node(5))

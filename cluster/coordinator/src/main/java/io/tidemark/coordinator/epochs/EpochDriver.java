@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -194,6 +195,16 @@ public final class EpochDriver {
             .toList();
   }
 
+  /** Returns the former members whose last epochs have yet to commit. */
+  public Set<NodeId> finishing() {
+    Set<NodeId> nodes = new TreeSet<>();
+    if (!isSettled()) {
+      working().forEach(member -> nodes.add(member.node()));
+      state.placement().memberNodes().forEach(nodes::remove);
+    }
+    return nodes;
+  }
+
   /** Returns whether the commit of the last epoch is in the log. */
   public boolean hasWoundDown() {
     return lastClosed
@@ -237,7 +248,7 @@ public final class EpochDriver {
     UncommittedEpoch due = epochs.peekFirst();
     long overdueNanos = overdueNanos();
     if (overdueNanos == 0) {
-      return new StallDetector.Holdup(0, inSync.size(), new TreeMap<>(), List.of());
+      return new StallDetector.Holdup(0, 0, inSync.size(), new TreeMap<>(), List.of());
     }
     boolean sealed = due != null && !due.results.isEmpty();
     Stream<NodeId> late =
@@ -260,7 +271,8 @@ public final class EpochDriver {
             : sealed
                 ? List.of()
                 : epochs.stream().skip(1).findFirst().orElseThrow().unopened(workers);
-    return new StallDetector.Holdup(overdueNanos, inSync.size(), stragglers, deaf);
+    long sealedNanos = sealed ? Math.min(overdueNanos, clock.nanos() - due.sealedNanos) : 0;
+    return new StallDetector.Holdup(overdueNanos, sealedNanos, inSync.size(), stragglers, deaf);
   }
 
   /** Does whatever is due. */
@@ -341,6 +353,7 @@ public final class EpochDriver {
           members.stream()
               .map(member -> requireNonNull(epoch.sealedBy(member, workers)).unpack())
               .toList();
+      epoch.sealedNanos = clock.nanos();
       epoch.workNanos =
           pacing.sealed(
               epoch.planned.plan(),

@@ -29,6 +29,7 @@ final class UncommittedEpoch {
 
   final long openedNanos;
   long closedNanos;
+  long sealedNanos;
 
   /** How long it took to seal, without the wait behind earlier epochs. */
   long workNanos;

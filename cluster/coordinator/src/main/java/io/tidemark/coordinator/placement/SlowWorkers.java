@@ -143,7 +143,9 @@ public final class SlowWorkers {
     SortedMap<NodeId, Delays> reports = new TreeMap<>();
     for (NodeId node : workers.up()) {
       if (workers.isSteady(node)) {
-        reports.put(node, workers.status(node).delays());
+        Delays told = workers.status(node).delays();
+        long stoppedNanos = told.stoppedNanos() + workers.stopSoFarNanos(node);
+        reports.put(node, new Delays(stoppedNanos, told.syncNanos(), told.links()));
       } else if (workers.hasJustWoken(node) && !replicas.inSync().containsKey(node)) {
         trust.withdraw(node, Cause.SILENCE);
       }

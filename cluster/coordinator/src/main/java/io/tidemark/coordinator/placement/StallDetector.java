@@ -4,6 +4,7 @@ import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -46,21 +47,27 @@ public final class StallDetector {
   /**
    * What the next commit waits for.
    *
+   * @param sealedNanos for how long all members have been done with it, or 0
    * @param nodes how many nodes it needs
    * @param stragglers those that owe their part, each with those that it waits for in turn
    * @param deaf those whose reports show that the leader's messages do not reach them
    */
   public record Holdup(
-      long overdueNanos, int nodes, SortedMap<NodeId, Wait> stragglers, List<NodeId> deaf) {
+      long overdueNanos,
+      long sealedNanos,
+      int nodes,
+      SortedMap<NodeId, Wait> stragglers,
+      List<NodeId> deaf) {
     /** Drops the word of nodes whose reports are late. Their silence is judged elsewhere. */
     public Holdup believing(Predicate<NodeId> isPrompt) {
       SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
       believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
-      return new Holdup(overdueNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+      return new Holdup(overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
     }
 
     Holdup without(long excusedNanos) {
-      return new Holdup(overdueNanos - excusedNanos, nodes, stragglers, deaf);
+      long left = overdueNanos - excusedNanos;
+      return new Holdup(left, Math.min(left, sealedNanos), nodes, stragglers, deaf);
     }
 
     /** Returns the stragglers that wait for no other. */
@@ -76,8 +83,13 @@ public final class StallDetector {
     }
   }
 
-  /** The uncommitted epochs are to roll back, and these nodes are no longer to be relied on. */
-  public record Verdict(List<NodeId> culprits) {}
+  /**
+   * What to do.
+   *
+   * @param culprits the nodes to stop relying on
+   * @param rollBack whether the uncommitted epochs cannot be finished without them
+   */
+  public record Verdict(List<NodeId> culprits, boolean rollBack) {}
 
   public StallDetector(Clock clock) {
     this.clock = clock;
@@ -114,8 +126,22 @@ public final class StallDetector {
         PlacementLimits.OUTLIER * usualNanos);
   }
 
-  /** Judges the holdup, which the caller reports at every check. */
-  public Optional<Verdict> judge(Holdup whole, Timings timings) {
+  /**
+   * Returns whether to give up on a former member's last epochs, since to run them again is quicker
+   * than to wait long for a slow worker.
+   */
+  public static boolean isSlowToHandOver(Duration waited, long overdueNanos, Timings timings) {
+    // A large cluster's rollback costs more.
+    long patienceNanos = PlacementLimits.LATE_COMMIT_NANOS + 4 * timings.overhead().toNanos();
+    return waited.toNanos() > patienceNanos && overdueNanos > timings.roundTrip().toNanos();
+  }
+
+  /**
+   * Judges the holdup, which the caller reports at every check.
+   *
+   * @param mayHang false for a node that is out already, or whose disk explains its delay
+   */
+  public Optional<Verdict> judge(Holdup whole, Timings timings, Predicate<NodeId> mayHang) {
     excusedNanos = Math.min(excusedNanos, whole.overdueNanos);
     Holdup holdup = whole.without(excusedNanos);
     long patienceNanos = patienceNanos(timings);
@@ -133,6 +159,11 @@ public final class StallDetector {
     if (holdup.isMinority(holdup.deaf)
         && deafChecks * timings.check().toNanos() > timings.deafNanos()) {
       return rollBack(holdup.deaf);
+    }
+    // Lanes apply an epoch's deltas before any later work, so no hot key explains this wait.
+    List<NodeId> hanging = atWork.stream().filter(mayHang).toList();
+    if (holdup.sealedNanos > patienceNanos && holdup.isMinority(atWork) && !hanging.isEmpty()) {
+      return Optional.of(new Verdict(hanging, false));
     }
     if (atWork.isEmpty()) {
       if (Math.min(holdup.overdueNanos, clock.nanos() - quietSinceNanos) <= patienceNanos) {
@@ -168,7 +199,7 @@ public final class StallDetector {
     blamed = !culprits.isEmpty();
     rollbacks = Math.min(PlacementLimits.MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();
-    return Optional.of(new Verdict(culprits));
+    return Optional.of(new Verdict(culprits, true));
   }
 
   /**

@@ -11,6 +11,7 @@ import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -183,6 +184,17 @@ public final class WorkerHeartbeats {
     return now - requireNonNull(heard.get(node)).atNanos < timings.silence().toNanos()
         && !hasJustWoken(node)
         && hasBeenAwake();
+  }
+
+  /**
+   * Returns for how long a worker that has lately stood still has been late with its next report.
+   * It can tell of that stop only once it is over.
+   */
+  public long stopSoFarNanos(NodeId node) {
+    Heard last = requireNonNull(heard.get(node));
+    return isPrompt(node) || isBusy(node) || last.status.delays().stoppedNanos() < HeldTime.SPELL_NANOS
+        ? 0
+        : clock.nanos() - last.atNanos - timings.late().toNanos();
   }
 
   /** Returns false just after this coordinator has stood still for long. */

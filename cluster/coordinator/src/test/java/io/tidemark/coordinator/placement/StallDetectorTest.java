@@ -40,55 +40,70 @@ class StallDetectorTest {
 
   @Test
   void cyIsBlamedAfterASecondIfBothOthersLackHerRows() {
-    assertThat(stall(Map.of(ANN, waitsFor(CY), BOB, waitsFor(CY)), List.of()))
-        .isEqualTo(new Outcome(1050, new Verdict(List.of(CY))));
+    assertThat(stall(Map.of(ANN, waitsFor(CY), BOB, waitsFor(CY)), false, List.of()))
+        .isEqualTo(new Outcome(1050, new Verdict(List.of(CY), true)));
   }
 
   @Test
   void oneLostMessageBlamesNobodyUnlessItHappensAgain() {
-    assertThat(stall(Map.of(ANN, waitsFor(CY)), List.of()).verdict)
-        .isEqualTo(new Verdict(List.of()));
-    assertThat(stall(Map.of(ANN, waitsFor(CY)), List.of()))
-        .isEqualTo(new Outcome(2050, new Verdict(List.of(CY))));
+    assertThat(stall(Map.of(ANN, waitsFor(CY)), false, List.of()).verdict)
+        .isEqualTo(new Verdict(List.of(), true));
+    assertThat(stall(Map.of(ANN, waitsFor(CY)), false, List.of()))
+        .isEqualTo(new Outcome(2050, new Verdict(List.of(CY), true)));
   }
 
   @Test
   void aWorkerThatHearsNoBarrierIsBlamedSooner() {
-    assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), List.of(CY)))
-        .isEqualTo(new Outcome(700, new Verdict(List.of(CY))));
+    assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), false, List.of(CY)))
+        .isEqualTo(new Outcome(700, new Verdict(List.of(CY), true)));
   }
 
   @Test
   void aWorkerThatHasJustWokenFromAPauseIsNotTakenForDeaf() {
     var holdup =
-        new StallDetector.Holdup(900_000_000, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
+        new StallDetector.Holdup(
+            900_000_000, 0, 3, new TreeMap<>(Map.of(CY, Wait.NONE)), List.of(CY));
 
-    assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
+    assertThat(stalls.judge(holdup, Timings.DIRECT, _ -> true)).isEmpty();
   }
 
   @Test
   void workThatIsMerelySlowGetsSixSeconds() {
-    assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), List.of()))
-        .isEqualTo(new Outcome(6050, new Verdict(List.of(CY))));
+    assertThat(stall(Map.of(ANN, waitsFor(CY), CY, Wait.NONE), false, List.of()))
+        .isEqualTo(new Outcome(6050, new Verdict(List.of(CY), true)));
   }
 
   @Test
   void aWorkerIsNotBlamedForTheTimeThatOthersTookBeforeIt() {
     var holdup =
         new StallDetector.Holdup(
-            5_000_000_000L, 3, new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))), List.of());
-    assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
+            5_000_000_000L,
+            0,
+            3,
+            new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))),
+            List.of());
+    assertThat(stalls.judge(holdup, Timings.DIRECT, _ -> true)).isEmpty();
 
     holdup =
         new StallDetector.Holdup(
-            7_000_000_000L, 3, new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)), List.of());
-    assertThat(stalls.judge(holdup, Timings.DIRECT)).isEmpty();
+            7_000_000_000L,
+            0,
+            3,
+            new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)),
+            List.of());
+    assertThat(stalls.judge(holdup, Timings.DIRECT, _ -> true)).isEmpty();
   }
 
   @Test
   void nobodyIsBlamedIfMostAreSlowTogether() {
-    assertThat(stall(Map.of(ANN, Wait.NONE, CY, Wait.NONE), List.of()).verdict.culprits())
+    assertThat(stall(Map.of(ANN, Wait.NONE, CY, Wait.NONE), false, List.of()).verdict.culprits())
         .isEmpty();
+  }
+
+  @Test
+  void aSealedEpochCommitsWithoutCysDiskAndNothingRollsBack() {
+    assertThat(stall(Map.of(CY, Wait.NONE), true, List.of()))
+        .isEqualTo(new Outcome(1050, new Verdict(List.of(CY), false)));
   }
 
   @Test
@@ -110,11 +125,13 @@ class StallDetectorTest {
     return new Wait(0, List.of(node));
   }
 
-  private Outcome stall(Map<NodeId, Wait> stragglers, List<NodeId> deaf) {
+  private Outcome stall(Map<NodeId, Wait> stragglers, boolean sealed, List<NodeId> deaf) {
     for (long overdue = STEP_NANOS; ; overdue += STEP_NANOS) {
       nanos += STEP_NANOS;
-      var holdup = new StallDetector.Holdup(overdue, 3, new TreeMap<>(stragglers), deaf);
-      Optional<Verdict> verdict = stalls.judge(holdup, Timings.DIRECT);
+      var holdup =
+          new StallDetector.Holdup(
+              overdue, sealed ? overdue : 0, 3, new TreeMap<>(stragglers), deaf);
+      Optional<Verdict> verdict = stalls.judge(holdup, Timings.DIRECT, _ -> true);
       if (verdict.isPresent()) {
         return new Outcome(Duration.ofNanos(overdue).toMillis(), verdict.get());
       }
