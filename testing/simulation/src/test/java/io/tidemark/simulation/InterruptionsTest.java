@@ -199,7 +199,9 @@ class InterruptionsTest {
   @Execution(CONCURRENT)
   void soIsAReplicaWhoseLanesHang() {
     SimulatedNode victim = victim(false);
-    victim.restart();
+    victim.crash();
+    simulation.runFor(Duration.ofSeconds(1));
+    victim.start();
     simulation.await(
         "its copies",
         PATIENCE,
