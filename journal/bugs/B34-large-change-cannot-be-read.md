@@ -26,7 +26,11 @@ A query wraps its requests once (`EarlierRows`), and each replica picks the epoc
 - Shared results go by when the stored rows last changed, which is no longer when their readers' rows did. So these queries share nothing.
 - A `TRUNCATE` on a short disk waits for its old rows to be freed, and would wait for itself. So the prior version is given up where a pin would be refused.
 
-**Left.** A view over the table, or in a burst, is behind. A view that also reads sources has no earlier epoch with the right rows.
+**Views.** A view that is made from the table alone, and does not use `now()`, stands still with it. So the prior version names those views too, if they were readable then,
+and what the write does to them meanwhile fails no read. Any DDL ends that, since a replacement may keep a view's table under another layout.
+Subscriptions still wait, because they find a view's changes by its own epochs. Views of several tables that one write locks could follow, and were not built.
+
+**Left.** A view in a burst is behind, also once the write that caused it has committed. A view that also reads sources has no earlier epoch with the right rows.
 Nor can a prior version serve the script's burst. Its one-row write has been confirmed, so the view's old rows would contradict the table in the same query.
 
-**Test.** `ReadsBesideLargeWritesTest` in the simulation, and `LockedTablesTest`.
+**Test.** `ReadsBesideLargeWritesTest` and `ViewsBesideLargeWritesTest` in the simulation, and `LockedTablesTest`.

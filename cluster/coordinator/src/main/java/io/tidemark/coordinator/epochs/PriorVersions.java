@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.PriorVersion;
@@ -7,7 +8,9 @@ import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,26 @@ final class PriorVersions {
           catalog.indexesOf(table).stream()
               .map(Relation::id)
               .filter(index -> !unreadable.contains(index))
-              .toList());
+              .toList(),
+          viewsOfOnly(table, unreadable));
+    }
+
+    /** Any other input, or the time, could change a view while its table stands still. */
+    private List<RelationId> viewsOfOnly(RelationId table, List<RelationId> unreadable) {
+      Set<RelationId> still = new LinkedHashSet<>(List.of(table));
+      for (Relation relation : catalog.withDependents(table)) {
+        if (relation instanceof Relation.View view
+            && !view.isSink()
+            && !view.building()
+            && !unreadable.contains(view.id())
+            && still.containsAll(view.reads())
+            && !Rels.usesNow(view.plan())) {
+          still.add(view.id());
+        }
+      }
+      still.remove(table);
+      catalog.indexesOf(table).forEach(index -> still.remove(index.id()));
+      return List.copyOf(still);
     }
   }
 
@@ -73,9 +95,14 @@ final class PriorVersions {
   /** The worker that takes a lock knows the epoch, but not the state of the indexes. */
   private @Nullable PriorVersion versionFor(TableLock error, Epoch next) {
     PriorVersion noted = error.prior();
-    if (noted == null || previous.locks(error.view())) {
-      return noted;
+    if (noted == null) {
+      return null;
     }
-    return (noted.epoch() == next.commit.epoch() ? next : previous).versionOf(error.view());
+    PriorVersion prior =
+        previous.locks(error.view())
+            ? noted
+            : (noted.epoch() == next.commit.epoch() ? next : previous).versionOf(error.view());
+    // DDL may have given a view other rows, or another layout, than it had then.
+    return previous.catalog.version() == next.catalog.version() ? prior : prior.withoutViews();
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -125,7 +126,9 @@ public final class TableWaits {
   }
 
   private static boolean stopsRead(RelationStatus error, Plan plan, Catalog catalog) {
-    if (plan.query() != null && plan.query().isStoppedBy(error)) {
+    RelationStatus met =
+        plan.statement() instanceof Statement.Subscribe ? TableLock.withoutPriorViews(error) : error;
+    if (plan.query() != null && plan.query().isStoppedBy(met)) {
       return true;
     }
     List<RelationId> used = usedToWrite(plan);

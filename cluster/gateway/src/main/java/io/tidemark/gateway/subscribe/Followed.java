@@ -169,6 +169,7 @@ record Followed(Planned planned, Vector[] parameters) {
             .toList());
   }
 
+  /** It waits for a view over a locked table, since the changes of a view go by its own epochs. */
   private Cursor open(
       PreparedQuery query, Snapshot epoch, ShardAccess shards, List<RelationStatus> errors) {
     return CostlyCursor.open(
@@ -180,7 +181,7 @@ record Followed(Planned planned, Vector[] parameters) {
                     shards,
                     epoch.epoch(),
                     epoch.timeMicros(),
-                    errors,
+                    errors.stream().map(TableLock::withoutPriorViews).toList(),
                     epoch.isPinned(),
                     epoch::rows,
                     false)));

@@ -77,6 +77,24 @@ public record TableLock(
     return writes == 0;
   }
 
+  /** Returns the views that an epoch with these statuses reads at earlier epochs. */
+  public static Map<RelationId, Long> priorViewsIn(List<RelationStatus> statuses) {
+    Map<RelationId, Long> epochs = new HashMap<>();
+    for (RelationStatus status : statuses) {
+      if (status instanceof TableLock lock && lock.prior instanceof PriorVersion prior) {
+        prior.views().forEach(view -> epochs.put(view, prior.epoch()));
+      }
+    }
+    return epochs;
+  }
+
+  /** Returns a status for a reader that cannot take a view's prior version. */
+  public static RelationStatus withoutPriorViews(RelationStatus status) {
+    return status instanceof TableLock lock && lock.prior != null
+        ? lock.withPrior(lock.prior.withoutViews())
+        : status;
+  }
+
   @Override
   public TableLock at(RelationId otherView, int otherOperator) {
     return withView(otherView);

@@ -11,6 +11,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.PriorVersion;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.plan.state.TableLock;
@@ -56,6 +57,7 @@ public final class PlannedQuery implements PreparedQuery {
   /** What the views that it names are made from. */
   private final Set<RelationId> viewInputs;
 
+  private final Map<RelationId, List<RelationId>> viewsByTable;
   private final Map<RelationId, TableId> storedTables = new HashMap<>();
 
   /** The indexes that it reads, each with its relation. */
@@ -120,6 +122,7 @@ public final class PlannedQuery implements PreparedQuery {
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
     Defect.refuseRead(plan, new TreeSet<>(lineage.keySet()), catalog);
     viewInputs = RelationsRead.behindViews(plan, catalog);
+    viewsByTable = RelationsRead.viewsByTable(plan, catalog);
     trace.layouts().forEach(layout -> storedTables.put(layout.relation().id(), layout.table()));
     for (RelationId id : reads) {
       if (catalog.get(id) instanceof Relation.Table table) {
@@ -128,6 +131,9 @@ public final class PlannedQuery implements PreparedQuery {
         storedTables.computeIfAbsent(id, _ -> StoredLayouts.of(catalog, id).table());
       }
     }
+    viewsByTable.values().stream()
+        .flatMap(List::stream)
+        .forEach(view -> storedTables.put(view, StoredLayouts.of(catalog, view).table()));
     trace
         .indexes()
         .forEach(
@@ -249,10 +255,13 @@ public final class PlannedQuery implements PreparedQuery {
       context.shards().checkTime();
     }
     if (!context.errors().isEmpty()) {
+      Map<RelationId, Long> priorEpochs = TableLock.priorViewsIn(context.errors());
+      // What a large write has done to such views since does not show in their prior versions.
       context.errors().stream()
+          .filter(error -> !priorEpochs.containsKey(error.view()) && !readsPriorViews(error))
           .sorted(Comparator.comparing(RelationStatus::passes))
           .forEach(error -> failIfRead(error, context.isPinned()));
-      Map<RelationId, Long> priorEpochs = TableLock.priorEpochsIn(context.errors());
+      priorEpochs.putAll(TableLock.priorEpochsIn(context.errors()));
       if (context.errors().stream().anyMatch(error -> spoilsAnIndex(error, priorEpochs.keySet()))) {
         return withoutIndexes().open(context);
       }
@@ -280,7 +289,7 @@ public final class PlannedQuery implements PreparedQuery {
     return indexes.entrySet().stream()
         .filter(index -> !readEarlier.contains(index.getKey()))
         .anyMatch(
-            index -> index.getKey().equals(error.view()) || index.getValue().equals(error.view()));
+            index -> index.getKey().equals(error.view()) || index.getValue().equals(error.view()) || readEarlier.contains(index.getValue()));
   }
 
   private void remember(Extent extent) {
@@ -313,9 +322,17 @@ public final class PlannedQuery implements PreparedQuery {
     return withoutIndexes;
   }
 
+  /** Returns whether the status is a lock, and all that it holds up has a prior version. */
+  private boolean readsPriorViews(RelationStatus error) {
+    return error instanceof TableLock lock
+        && lock.prior() instanceof PriorVersion prior
+        && prior.views().containsAll(viewsByTable.getOrDefault(lock.view(), List.of()))
+        && !skippedLineage.containsKey(lock.view());
+  }
+
   @Override
   public boolean isStoppedBy(RelationStatus error) {
-    return nameIfStoppedBy(error) != null;
+    return !readsPriorViews(error) && nameIfStoppedBy(error) != null;
   }
 
   private @Nullable String nameIfStoppedBy(RelationStatus error) {

@@ -10,7 +10,9 @@ import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -36,6 +38,19 @@ public final class RelationsRead {
       }
     }
     return withInputs(inputs, catalog);
+  }
+
+  /** Returns, for each table, the views that a plan names and that are made from it. */
+  static Map<RelationId, List<RelationId>> viewsByTable(Rel plan, Catalog catalog) {
+    Map<RelationId, List<RelationId>> views = new HashMap<>();
+    for (RelationId id : Rels.scanned(plan)) {
+      if (catalog.get(id) instanceof Relation.View view) {
+        withInputs(new TreeSet<>(view.reads()), catalog).stream()
+            .filter(input -> catalog.get(input) instanceof Relation.Table)
+            .forEach(table -> views.computeIfAbsent(table, _ -> new ArrayList<>()).add(id));
+      }
+    }
+    return views;
   }
 
   /** Returns the views whose skipped rows a plan reads, and all that those are made from. */

@@ -93,7 +93,29 @@ class LockedTablesTest {
             .hasMessageContaining("cannot be backed up, since a large write to \"items\"");
       }
       pinsReadAViewOfTheTable(writer, reader);
+      try (Connection impatient = cluster.connect(2);
+          Subscriber follower = new Subscriber(cluster.connect(1), "SUBSCRIBE total")) {
+        queriesReadItToo(writer, impatient, follower);
+      }
     }
+  }
+
+  private static void queriesReadItToo(Connection writer, Connection reader, Subscriber follower)
+      throws Exception {
+    assertThat(follower.until("commit", 0)).containsExactly("100002");
+    FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET n = 3"));
+    Thread.ofPlatform().start(write);
+    run(reader, "SET lock_timeout = '1ms'");
+    reader.setAutoCommit(false);
+    while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+        .equals("behind")) {
+      assertThat(write).isNotDone();
+      reader.rollback();
+    }
+    assertThat(run(reader, "TABLE total")).isEqualTo("100002");
+    assertThat(write.get()).isEqualTo("50001");
+    long after = Long.parseLong(run(writer, "SELECT current_epoch()"));
+    assertThat(follower.until("commit", after)).containsExactly("150003");
   }
 
   private static void pinsReadAViewOfTheTable(Connection writer, Connection reader)
