@@ -46,7 +46,7 @@ One of the three was killed for 10 s, at 1.7 million events a second. The broker
 
 It was stopped for 0.7 s in each second, at a million events a second. The election took 0.5 s, and the new leader's cold code and its wait for the old one another 0.6 s.
 The old one's second stop then had to end before its report could name it. Now a stop that is still going on counts, for a worker that has just reported one.
-It was named 1.3 and 1.5 s after the first stop, against 1.7 and, once with the change, 2.4 s. The first commit came after about 2.2 s in both, so **the gain is small**.
+It was named 1.3, 1.5 and 2.4 s after the first stop, against 1.7 in one run before. The first commit came after 2.2 to 3.0 s, against 2.3, so **these runs show no gain**.
 The rest is the new leader's cold code, which leaves its own lane little time.
 
 To leave out every deposed leader at once would save a further 0.5 s. It was not built, since a single pause would then cost a node its work and its shards a copy.
