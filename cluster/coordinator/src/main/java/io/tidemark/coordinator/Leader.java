@@ -14,13 +14,9 @@ import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
 import io.tidemark.coordinator.pacing.Steering;
-import io.tidemark.coordinator.placement.Cause;
-import io.tidemark.coordinator.placement.CutSurvey;
-import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.SlowWorkers;
-import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
@@ -52,7 +48,6 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -531,7 +526,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Goes on without one side of a cut, if a worker's answer shows one. */
   void surveyed(NodeId worker, ToCoordinator.Unreached answer) {
-    rollbacks.surveyed(worker, answer).filter(_ -> phase instanceof Running).ifPresent(this::recover);
+    rollbacks
+        .surveyed(worker, answer)
+        .filter(_ -> phase instanceof Running)
+        .ifPresent(this::recover);
   }
 
   /** Rolls back at once, and without the view if it keeps failing. */

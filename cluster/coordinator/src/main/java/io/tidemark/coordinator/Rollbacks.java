@@ -29,7 +29,10 @@ final class Rollbacks {
   private final CutSurvey cuts;
 
   Rollbacks(
-      Platform platform, ClusterState state, WorkerHeartbeats workers, PlacementManager placements) {
+      Platform platform,
+      ClusterState state,
+      WorkerHeartbeats workers,
+      PlacementManager placements) {
     this.state = state;
     this.workers = workers;
     this.placements = placements;
@@ -43,7 +46,9 @@ final class Rollbacks {
     stalls.committed(tookNanos, timings());
   }
 
-  /** Returns a reason to roll back, if there is one. It is called at each of the leader's checks. */
+  /**
+   * Returns a reason to roll back, if there is one. It is called at each of the leader's checks.
+   */
   Optional<String> whyNow(EpochDriver driver, boolean isAbdicating) {
     // Before the first barrier a replica can still be admitted, but not while the leader abdicates.
     boolean lacksCopies =
@@ -71,7 +76,9 @@ final class Rollbacks {
     return driver.finishing().stream()
         .filter(node ->
             StallDetector.isSlowToHandOver(
-                trust.leftOutFor(node).plusNanos(trust.isLeftOut(node) ? workers.stopSoFarNanos(node) : 0),
+                trust
+                    .leftOutFor(node)
+                    .plusNanos(trust.isLeftOut(node) ? workers.stopSoFarNanos(node) : 0),
                 driver.overdueNanos(),
                 timings()))
         .findFirst()
@@ -89,7 +96,8 @@ final class Rollbacks {
     cuts.consider(holdup, timings());
     Optional<StallDetector.Verdict> found =
         stalls.judge(holdup.believing(workers::isPrompt), timings(), this::mayHang);
-    found.ifPresent(verdict -> verdict.culprits().forEach(node -> trust.withdraw(node, Cause.HANG)));
+    found.ifPresent(
+        verdict -> verdict.culprits().forEach(node -> trust.withdraw(node, Cause.HANG)));
     return found
         .filter(StallDetector.Verdict::rollBack)
         .map(verdict ->
@@ -101,7 +109,8 @@ final class Rollbacks {
 
   /** A slow disk is judged against the others' disks, which may be as slow. */
   private boolean mayHang(NodeId node) {
-    return trust.isTrusted(node) && workers.status(node).delays().syncNanos() < HeldTime.SPELL_NANOS;
+    return trust.isTrusted(node)
+        && workers.status(node).delays().syncNanos() < HeldTime.SPELL_NANOS;
   }
 
   private Timings timings() {

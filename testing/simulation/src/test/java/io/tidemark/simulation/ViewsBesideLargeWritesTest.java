@@ -48,7 +48,10 @@ class ViewsBesideLargeWritesTest {
       assertThat(read("SELECT load FROM copied WHERE n = 0", epoch)).contains(List.of("1"));
       assertThat(read("SELECT size FROM sizes WHERE load = 2", epoch)).contains(List.of());
       assertThat(read("SELECT * FROM top", epoch)).contains(List.of("1 2"));
-      assertThat(read("SELECT load, count(*), max(size) FROM loads JOIN sizes USING (load) GROUP BY 1", epoch))
+      assertThat(
+              read(
+                  "SELECT load, count(*), max(size) FROM loads JOIN sizes USING (load) GROUP BY 1",
+                  epoch))
           .contains(List.of("1 2 2"));
     }
     assertThat(nodes.query("SELECT * FROM top")).containsExactly("2 600");
@@ -71,7 +74,8 @@ class ViewsBesideLargeWritesTest {
     CompletableFuture<Long> write = session.write(LOAD, 2);
     while (!write.isDone()) {
       Snapshot epoch = nodes.outcome(session.latest()).orElseThrow();
-      if (!locked.contains(epoch) && epoch.errors().stream().anyMatch(RelationStatus::isLargeWrite)) {
+      if (!locked.contains(epoch)
+          && epoch.errors().stream().anyMatch(RelationStatus::isLargeWrite)) {
         var _ = epoch.hold();
         locked.add(epoch);
       }
@@ -83,6 +87,7 @@ class ViewsBesideLargeWritesTest {
 
   private Optional<List<String>> read(String sql, Snapshot epoch) {
     return nodes.outcome(
-        CompletableFuture.completedFuture(sql).thenCompose(_ -> nodes.session(0).query(sql, epoch)));
+        CompletableFuture.completedFuture(sql)
+            .thenCompose(_ -> nodes.session(0).query(sql, epoch)));
   }
 }

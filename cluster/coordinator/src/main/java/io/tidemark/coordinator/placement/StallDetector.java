@@ -62,7 +62,8 @@ public final class StallDetector {
     public Holdup believing(Predicate<NodeId> isPrompt) {
       SortedMap<NodeId, Wait> believed = new TreeMap<>(stragglers);
       believed.replaceAll((node, wait) -> isPrompt.test(node) ? wait : Wait.NONE);
-      return new Holdup(overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
+      return new Holdup(
+          overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
     }
 
     Holdup without(long excusedNanos) {

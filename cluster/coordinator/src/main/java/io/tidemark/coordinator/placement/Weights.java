@@ -74,7 +74,8 @@ final class Weights {
     double floor =
         weight == Member.FULL_WEIGHT
             ? 0
-            : Math.min(busy, last != null ? last.floor : weight == PlacementLimits.WEIGHT_STEP ? busy : 0);
+            : Math.min(
+                busy, last != null ? last.floor : weight == PlacementLimits.WEIGHT_STEP ? busy : 0);
     double ratio =
         Math.max(0, median - floor) / Math.max(busy - floor, median / Member.FULL_WEIGHT);
     double fair = Math.min(2 * Member.FULL_WEIGHT, median == 0 ? felt : felt * ratio);

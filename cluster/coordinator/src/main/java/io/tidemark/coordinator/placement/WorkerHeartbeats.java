@@ -192,7 +192,9 @@ public final class WorkerHeartbeats {
    */
   public long stopSoFarNanos(NodeId node) {
     Heard last = requireNonNull(heard.get(node));
-    return isPrompt(node) || isBusy(node) || last.status.delays().stoppedNanos() < HeldTime.SPELL_NANOS
+    return isPrompt(node)
+            || isBusy(node)
+            || last.status.delays().stoppedNanos() < HeldTime.SPELL_NANOS
         ? 0
         : clock.nanos() - last.atNanos - timings.late().toNanos();
   }

@@ -127,7 +127,9 @@ public final class TableWaits {
 
   private static boolean stopsRead(RelationStatus error, Plan plan, Catalog catalog) {
     RelationStatus met =
-        plan.statement() instanceof Statement.Subscribe ? TableLock.withoutPriorViews(error) : error;
+        plan.statement() instanceof Statement.Subscribe
+            ? TableLock.withoutPriorViews(error)
+            : error;
     if (plan.query() != null && plan.query().isStoppedBy(met)) {
       return true;
     }

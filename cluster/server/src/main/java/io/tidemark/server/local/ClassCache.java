@@ -37,7 +37,9 @@ public final class ClassCache {
         .redirectErrorStream(true);
   }
 
-  /** Makes it for a running node's next start, if it is missing, with CPU time that is left over. */
+  /**
+   * Makes it for a running node's next start, if it is missing, with CPU time that is left over.
+   */
   public static void makeInBackground(long nodeBytes) {
     String missing = System.getProperty(MISSING);
     if (missing != null && nodeBytes >= MEMORY_BYTES) {
@@ -61,7 +63,9 @@ public final class ClassCache {
       try (FileChannel turn = FileChannel.open(lock, CREATE, WRITE);
           var _ = turn.lock()) {
         if (prepare.start().waitFor() != 0) {
-          LOG.info("The next start will be slower, unless you run: tidemark prepare --memory={}", nodeBytes);
+          LOG.info(
+              "The next start will be slower, unless you run: tidemark prepare --memory={}",
+              nodeBytes);
         }
       }
     } catch (IOException | InterruptedException e) {

@@ -208,7 +208,8 @@ public final class Transfers {
         && (shard.snapshot(begin.committed()) != null
             || shard.horizon().epoch() > begin.committed().epoch())) {
       try {
-        sending.put(begin.transfer(), new Sending(shard.exportQuickest(begin.head(), begin.committed())));
+        sending.put(
+            begin.transfer(), new Sending(shard.exportQuickest(begin.head(), begin.committed())));
       } catch (EpochGone e) {
         send(to, new Refused(begin.transfer()));
         return;

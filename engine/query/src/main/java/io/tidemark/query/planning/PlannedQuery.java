@@ -288,8 +288,10 @@ public final class PlannedQuery implements PreparedQuery {
   private boolean spoilsAnIndex(RelationStatus error, Set<RelationId> readEarlier) {
     return indexes.entrySet().stream()
         .filter(index -> !readEarlier.contains(index.getKey()))
-        .anyMatch(
-            index -> index.getKey().equals(error.view()) || index.getValue().equals(error.view()) || readEarlier.contains(index.getValue()));
+        .anyMatch(index ->
+            index.getKey().equals(error.view())
+                || index.getValue().equals(error.view())
+                || readEarlier.contains(index.getValue()));
   }
 
   private void remember(Extent extent) {

@@ -76,7 +76,8 @@ final class Exporter implements Shard.Export {
   private long roundBytes;
 
   /** Takes the size that each missed delta is to count with against the segments. */
-  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, EpochState end, long deltaBytes) {
+  Exporter(
+      NodeStore store, StoredReplica replica, Stamp theirHead, EpochState end, long deltaBytes) {
     this.deltaBytes = deltaBytes;
     this.store = store;
     this.files = store.files;

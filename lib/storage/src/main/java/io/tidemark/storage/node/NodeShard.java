@@ -141,7 +141,11 @@ final class NodeShard implements Shard {
     boolean theyAreAhead =
         theirHead.epoch() > committed.epoch() && source.state.find(theirHead) != null;
     return new Exporter(
-        store, source, theirHead, source.committedFrom(theyAreAhead ? theirHead : committed), deltaBytes);
+        store,
+        source,
+        theirHead,
+        source.committedFrom(theyAreAhead ? theirHead : committed),
+        deltaBytes);
   }
 
   @Override
