@@ -67,7 +67,7 @@ run_tests() {
   cd "$home" || exit
   if $full; then
     install_test_tools
-    "$TEST_TOOLS/ruff/bin/ruff" check --quiet --no-cache testing/known-bugs
+    "$TEST_TOOLS/ruff/bin/ruff" check --quiet --no-cache testing/known-bugs deploy/dbt
     # A full run has the checks in CheckedBuildTest, so that no other test waits for them.
     maven+=(-Dquick)
   fi
