@@ -68,6 +68,7 @@ public final class Coordinator {
   private final Ticker ticker;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
+  private final LockLeases locks;
   private final Announcer announcer;
   private final ClusterReporter reporter;
   private final RollCall rollCall;
@@ -112,6 +113,7 @@ public final class Coordinator {
     comparers = new LoopPool(platform, "key-comparison");
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
+    locks = new LockLeases(platform.clock());
     gateways = new GatewayLeases(platform.clock());
     announcer = new Announcer(network, platform.clock(), gateways, () -> leader != null);
     reporter = new ClusterReporter(platform, workers, gateways);
@@ -361,6 +363,8 @@ public final class Coordinator {
       }
       case GatewayStatus status -> requests().renew(from, status, state, leader);
       case ToCoordinator.AskGateways question -> requests().askGateways(from, question);
+      case ToCoordinator.ClaimLocks claim ->
+          locks.vote(from, claim).ifPresent(vote -> network.send(from, Channel.GATEWAY, vote));
       case ToCoordinator.TellGateway(NodeId asker, var answer) ->
           network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.rights.SessionOrder;
@@ -385,6 +386,18 @@ public sealed interface ToCoordinator {
    * answered.
    */
   record AskGateways(long id, SessionOrder order, List<NodeId> answered) implements ToCoordinator {}
+
+  /**
+   * Names all advisory locks that a gateway's sessions hold or want, and so gives up all others.
+   *
+   * @param round rises with each such message, also from one process to the next
+   * @param sentNanos by the gateway's clock
+   */
+  record ClaimLocks(long round, long sentNanos, List<Long> held, List<Long> wanted)
+      implements ToCoordinator {
+    /** For how long a coordinator keeps the keys that it has granted from other gateways. */
+    public static final Duration LEASE = Duration.ofSeconds(12);
+  }
 
   /** A gateway's answer, for the coordinator to pass back. */
   record TellGateway(NodeId asker, ToGateway.SessionsFound answer) implements ToCoordinator {}

@@ -70,6 +70,10 @@ public sealed interface ToGateway {
   record SessionsAsked(NodeId asker, long id, SessionOrder order, List<NodeId> gateways)
       implements ToGateway {}
 
+  /** Answers {@link ToCoordinator.ClaimLocks}. A key that is in neither list is undecided. */
+  record LocksGranted(long round, long sentNanos, List<Long> granted, List<Long> taken)
+      implements ToGateway {}
+
   /** The sessions of one of {@code gateways} that an order has reached. */
   record SessionsFound(long id, NodeId gateway, List<SessionRow> sessions, List<NodeId> gateways)
       implements ToGateway {}

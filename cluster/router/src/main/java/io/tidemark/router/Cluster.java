@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import java.util.Optional;
 import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
@@ -170,6 +171,14 @@ public interface Cluster {
   /** Cancels or terminates sessions on any gateway, and completes with those that exist. */
   default CompletableFuture<Set<Integer>> signal(SessionOrder order) {
     return CompletableFuture.completedFuture(Set.of());
+  }
+
+  /**
+   * Takes an advisory lock for a session, which is ended if the lock is lost. The result is empty if
+   * others have it for longer than {@code patience}, and can be cancelled.
+   */
+  default CompletableFuture<Optional<AdvisoryLock>> lock(long key, int pid, Duration patience) {
+    throw SqlException.unsupported("an advisory lock without coordinators");
   }
 
   /** One gateway's sessions. */

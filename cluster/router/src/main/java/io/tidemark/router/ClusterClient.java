@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
@@ -67,6 +68,7 @@ public final class ClusterClient implements Cluster {
   private final Lease lease;
   private final Visibility visibility;
   private final SessionDirectory sessions;
+  private final AdvisoryLocks locks;
   private final CoordinatorCommands commands;
   private final Refusals refusals;
   private final UserWrites writes;
@@ -102,6 +104,7 @@ public final class ClusterClient implements Cluster {
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
+    locks = new AdvisoryLocks(platform, loop, roster, sessions::terminate);
     commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
     refusals = new Refusals(commands, loop);
     writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
@@ -295,6 +298,11 @@ public final class ClusterClient implements Cluster {
                 .collect(Collectors.toSet()));
   }
 
+  @Override
+  public CompletableFuture<Optional<AdvisoryLock>> lock(long key, int pid, Duration patience) {
+    return locks.acquire(key, pid, patience);
+  }
+
   SessionDirectory sessions() {
     return sessions;
   }
@@ -367,6 +375,7 @@ public final class ClusterClient implements Cluster {
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
       case ToGateway.SessionsAsked asked ->
           loop.execute(() -> sessions.receive(coordinator, asked));
+      case ToGateway.LocksGranted vote -> loop.execute(() -> locks.receive(coordinator, vote));
       case ToGateway.SessionsFound found -> loop.execute(() -> sessions.receive(found));
       case ToGateway.Settled answer -> loop.execute(() -> commands.settle(answer));
     }

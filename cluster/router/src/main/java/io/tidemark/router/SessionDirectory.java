@@ -63,6 +63,11 @@ final class SessionDirectory {
     own = sessions;
   }
 
+  /** Ends one of this gateway's sessions. */
+  void terminate(int pid) {
+    var _ = own.carryOut(new SessionOrder(SessionOrder.Verb.TERMINATE, List.of(pid)));
+  }
+
   /** Completes with the sessions that an order has reached, by gateway. Safe from any thread. */
   CompletableFuture<SortedMap<NodeId, List<SessionRow>>> ask(SessionOrder order) {
     Inquiry inquiry = new Inquiry(order, new TreeMap<>(), new CompletableFuture<>());

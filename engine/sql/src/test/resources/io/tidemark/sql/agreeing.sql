@@ -326,3 +326,25 @@ select grouping(a) from t group by a, 1
 select sum(grouping(a)) from t group by a
 select 1 from t group by cube (a, a, a, a, a, a, a), cube (b, b, b, b, b, b)
 select cube, rollup, sets from (values (1, 2, 3)) s (cube, rollup, sets) group by cube, rollup, sets
+-- Rows in subqueries
+select a, b, (a, b) in (select a, b from u), (a, b) not in (select a, b from v) from t
+select * from t where (a, b) not in (select a, b from v)
+select * from t where (a, b) not in (select a, b from nothing)
+select * from t where (a, b) not in (select a, b from u where a is not null and b is not null)
+select * from t where (a, b) in (select a, b from u) or c = 'w'
+select * from t where not (a, b) in (select a, b from v)
+select * from t where ((a, b) in (select a, b from v)) is null
+select * from t where (a + 1, b, 1) not in (select a, b, 1.0 from u where u.b >= t.b)
+select a, (a, count(*)) not in (select a, b from u) from t group by a
+select (1, null) in (select a, b from v), ('1', 1) not in (select a, b from v), (9, null) in (select a, b from v)
+select * from t where row(a, b) in (select a, max(b) from v group by a order by 1 limit 2)
+select * from t where (a, b) in (select a from u)
+select * from t where (a, c) in (select a, b from u)
+-- Subqueries in the ON clause of an outer join
+select * from t left join u on u.a in (select 1)
+select * from t left join u on u.a = t.a and u.b = (select max(b) from v where v.a = t.a)
+select * from t right join u on u.a = t.a and exists (select from v where v.b = u.b) and t.b not in (select b from v where a = 2)
+select * from t full join u on u.a = t.a and (t.b > (select min(a) from v) or u.b in (select b from v))
+select * from t left join nothing n on n.a = (select a from v where v.b = t.b and v.a > 0)
+select * from t left join u on u.a = t.a and t.a = 3 and u.b = (select a from v where v.b = t.b)
+select a, (select count(u.a) from v left join u on u.a = (select max(x.a) from v x where x.a <= t.a and x.a <= v.a)) from t

@@ -102,6 +102,10 @@ public final class Executions {
         yield Execution.done("SET");
       }
       case SessionStatement.Show show -> new Showing(show.name(), session.variables().current());
+      case SessionStatement.AddKey key -> {
+        session.transaction().addKey(key);
+        yield Execution.done("ALTER TABLE");
+      }
       case SessionStatement.Lock _ -> {
         if (alone) {
           throw new SqlException(
@@ -242,6 +246,7 @@ public final class Executions {
     }
     session.cursors().closeAll();
     session.statements().deallocateAll();
+    session.locks().unlockAll();
     session.variables().resetAll();
     session.variables().set(Setting.SESSION_AUTHORIZATION, null, false);
     return Execution.done("DISCARD ALL");

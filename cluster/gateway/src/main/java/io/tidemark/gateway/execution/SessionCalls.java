@@ -143,6 +143,13 @@ final class SessionCalls {
     }
     return switch (call.kind()) {
       case PIN_EPOCH -> pin(withResult);
+      case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK, PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK ->
+          Locking.start(session, call.kind(), number(arguments[0]), withResult);
+      case PG_ADVISORY_UNLOCK -> withResult.apply(session.locks().unlock(number(arguments[0])));
+      case PG_ADVISORY_UNLOCK_ALL -> {
+        session.locks().unlockAll();
+        yield withResult.apply("");
+      }
       case RELEASE_EPOCH ->
           session.pins().giveBack(number(arguments[0]))
               ? afterChange(cluster.release(number(arguments[0])), withResult)

@@ -228,7 +228,7 @@ public record Plan(
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       // Each FETCH needs the rights as they are then.
       case Statement.Declare _, SessionStatement.Fetch _ -> false;
-      case SessionStatement.Lock _, SessionStatement.Prepare _ -> false;
+      case SessionStatement.AddKey _, SessionStatement.Lock _, SessionStatement.Prepare _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
       case SessionStatement.Begin _,

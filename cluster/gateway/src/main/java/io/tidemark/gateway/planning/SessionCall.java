@@ -53,16 +53,21 @@ public record SessionCall(
     CURRENT_USER,
     VERSION,
     PG_BACKEND_PID,
+    PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK, PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK, PG_ADVISORY_UNLOCK, PG_ADVISORY_UNLOCK_ALL,
     PG_CANCEL_BACKEND,
     PG_TERMINATE_BACKEND;
 
-    /** Returns whether it needs nothing of the cluster. */
+    /** Returns whether it needs nothing of an epoch. */
     public boolean staysInSession() {
       return switch (this) {
         case CURRENT_SETTING, SET_CONFIG, SESSION_USER, CURRENT_USER, VERSION, PG_BACKEND_PID ->
             true;
-        default -> false;
+        default -> isAboutLock();
       };
+    }
+
+    private boolean isAboutLock() {
+      return name().contains("_ADVISORY_");
     }
 
     /** Returns whether it is a command in the form of a function, as {@code set_config} is SET. */
@@ -70,7 +75,7 @@ public record SessionCall(
       return switch (this) {
         case SET_CONFIG, WAIT_FOR_OFFSET, WAIT_FOR_LSN, RELEASE_EPOCH -> true;
         case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS -> true;
-        default -> false;
+        default -> isAboutLock();
       };
     }
 

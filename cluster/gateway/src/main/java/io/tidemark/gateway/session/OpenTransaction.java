@@ -2,6 +2,7 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
@@ -44,6 +45,7 @@ public final class OpenTransaction implements AutoCloseable {
   private Claims claims = new Claims();
   private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
+  private boolean wroteSinceDdl;
 
   /** The catalog that its DDL starts from. */
   private @Nullable Catalog committed;
@@ -138,6 +140,7 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   public Transaction writes() {
+    wroteSinceDdl = true;
     if (writes == null) {
       writes = Transaction.begin(memory(), new Upload(services.cluster()::write), reads);
     }
@@ -193,6 +196,15 @@ public final class OpenTransaction implements AutoCloseable {
       ddl = new PendingDdl(epoch.catalog());
     }
     ddl.add(statement, actor);
+    wroteSinceDdl = false;
+  }
+
+  /** A key decides how rows are stored, so a table can get one only before it has any. */
+  public void addKey(SessionStatement.AddKey key) {
+    if (ddl == null || wroteSinceDdl || !ddl.addKey(key)) {
+      throw SqlException.unsupported(
+          "adding a PRIMARY KEY, other than directly after its CREATE TABLE and in the same transaction,");
+    }
   }
 
   /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */

@@ -2,6 +2,7 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.access.Authorizer;
@@ -40,10 +41,12 @@ public final class PendingDdl {
   private final Catalog committed;
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
+  private Catalog beforeLastStep;
   private int changesOfRelations;
 
   PendingDdl(Catalog committed) {
     catalog = committed;
+    beforeLastStep = committed;
     this.committed = committed;
   }
 
@@ -65,7 +68,24 @@ public final class PendingDdl {
     }
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
     steps.add(Transactions.step(catalog, ddl, after).by(actor));
+    beforeLastStep = catalog;
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());
+  }
+
+  /** Puts a key into the last statement, and returns false unless that has created its table. */
+  boolean addKey(SessionStatement.AddKey key) {
+    if (beforeLastStep.find(key.table()).isPresent()
+        || !(steps.getLast().ddl() instanceof Statement.Create(Relation.Table table, _, _))) {
+      return false;
+    }
+    List<Integer> notNull =
+        Stream.concat(table.notNull().stream(), key.columns().stream()).distinct().sorted().toList();
+    catalog = beforeLastStep;
+    addPart(
+        new Statement.Create(
+            table.withPrimaryKey(key.columns()).withNotNull(notNull).withGivenKeyName(key.name()), false, false),
+        requireNonNull(steps.removeLast().actor()));
+    return true;
   }
 
   /** Returns the statements as the cluster takes them, tied to the relations and users meant. */

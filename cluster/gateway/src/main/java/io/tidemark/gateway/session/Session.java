@@ -51,6 +51,7 @@ public final class Session implements AutoCloseable {
   private final Capacity.Account texts;
   private final Activity activity = new Activity();
   private final OwnPins pins;
+  private final OwnLocks locks;
   private final Cursors cursors = new Cursors();
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
@@ -73,6 +74,7 @@ public final class Session implements AutoCloseable {
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services, variables);
     pins = new OwnPins(services.cluster());
+    locks = new OwnLocks(services.cluster());
     texts = services.capacity().newAccount();
   }
 
@@ -123,6 +125,10 @@ public final class Session implements AutoCloseable {
 
   public OwnPins pins() {
     return pins;
+  }
+
+  public OwnLocks locks() {
+    return locks;
   }
 
   public Cursors cursors() {
@@ -222,6 +228,7 @@ public final class Session implements AutoCloseable {
   public CompletableFuture<?> commit() {
     // Whatever the outcome, the block is over.
     endBlock();
+    locks.requireAll();
     cursors.beforeCommit();
     PendingDdl ddl = transaction.ddl();
     Claims claims = transaction.claims();
@@ -244,6 +251,7 @@ public final class Session implements AutoCloseable {
   public void committed() {
     variables.commit();
     cursors.committed();
+    locks.endTransaction();
     changes.settle();
   }
 
@@ -277,6 +285,7 @@ public final class Session implements AutoCloseable {
   public void rollBack() {
     endBlock();
     cursors.rollBack();
+    locks.endTransaction();
     transaction.close();
     variables.rollBack();
   }
@@ -319,5 +328,6 @@ public final class Session implements AutoCloseable {
     cursors.closeAll();
     statements.close();
     pins.close();
+    locks.unlockAll();
   }
 }

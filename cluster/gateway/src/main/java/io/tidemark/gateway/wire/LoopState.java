@@ -2,7 +2,7 @@ package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
-import io.tidemark.gateway.execution.LastVerdict;
+import io.tidemark.gateway.execution.Verdicts;
 import io.tidemark.gateway.session.Services;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What the connections of one event loop share. It belongs to that loop. */
 public final class LoopState {
   final Services services;
-  final LastVerdict verdict = new LastVerdict();
+  final Verdicts verdicts = new Verdicts();
   final EventLoop loop;
   final ShortReplies replies;
   final JointQueries joint;

@@ -211,7 +211,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   @Override
   public Outlook outlook(Catalog newest) {
     Profile own = requireNonNull(profile);
-    return shared.verdict.outlook(own.user(), own.path(), own.zone(), newest);
+    return shared.verdicts.outlook(own.user(), own.path(), own.zone(), newest);
   }
 
   @Override

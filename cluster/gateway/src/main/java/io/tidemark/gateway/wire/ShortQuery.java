@@ -147,7 +147,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   }
 
   private @Nullable Restriction check(Snapshot snapshot) {
-    return shared.verdict.check(
+    return shared.verdicts.check(
         shared.services.cluster(),
         profile.user(),
         profile.maxStaleness(),

@@ -20,7 +20,7 @@ final class SinkGraphs {
   private SinkGraphs() {}
 
   /** Returns a sink's node, or fails if its rows do not suit its envelope. */
-  static OperatorNode.Sinking nodeOf(Relation.View view, Edge rows) {
+  static OperatorNode.Sinking nodeOf(Relation.View view, Edge rows, ViewGraphs others) {
     Sink sink = Sink.of(view);
     String input = view.definition().inputs().getFirst().name().toString();
     if (sink.envelope() == Sink.Envelope.APPEND && rows.traits().retractable()) {
@@ -30,7 +30,7 @@ final class SinkGraphs {
               .formatted(view.name(), input));
     }
     List<Integer> unique = rows.traits().uniqueKey();
-    if (!sink.key().isEmpty() && (unique == null || !sink.key().containsAll(unique))) {
+    if (!sink.key().isEmpty() && (unique == null || !sink.key().containsAll(unique)) && !KeyProof.isUnique(view.plan(), sink.key(), others)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "the key of sink \"%s\" is not known to be unique in \"%s\": %s"
@@ -38,7 +38,7 @@ final class SinkGraphs {
                   view.name(),
                   input,
                   unique == null
-                      ? "give that a primary key, or GROUP BY the key"
+                      ? "give that a primary key, or GROUP BY the key. Over ROLLUP or FULL JOIN, add grouping() to the key or leave NULL keys out"
                       : "it must include "
                           + unique.stream()
                               .map(column -> view.columns().get(column).name())

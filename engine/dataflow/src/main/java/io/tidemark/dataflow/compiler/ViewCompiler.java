@@ -155,7 +155,7 @@ public final class ViewCompiler {
                   key),
               uses(Optimization.SORTED_RUNS));
       case ViewPurpose.Sending _ -> {
-        OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
+        OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst(), others);
         nodes.add(node);
         yield new Output(Pipeline.identity(view.types()), node.input().traits());
       }

@@ -155,6 +155,10 @@ public final class ViewGraphs {
         : null;
   }
 
+  Relation relation(RelationId id) {
+    return catalog.get(id);
+  }
+
   Slices slices() {
     return new Slices(catalog, this, shardCount);
   }

@@ -1,11 +1,12 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.types.RelationId;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that controls a session, its transaction or its cursors, and names no relation. */
+/** A statement that controls a session, its transaction or its cursors. */
 public sealed interface SessionStatement extends Statement {
   /** What a statement says of a transaction, with null for what it leaves as it is. */
   record Modes(@Nullable Boolean readOnly, @Nullable String isolation) {}
@@ -34,6 +35,9 @@ public sealed interface SessionStatement extends Statement {
 
   /** LOCK in ACCESS SHARE mode. Its transaction's epoch keeps the tables as they are. */
   record Lock() implements SessionStatement {}
+
+  /** ADD PRIMARY KEY, which amends a CREATE TABLE that its transaction has yet to commit. */
+  record AddKey(RelationId table, List<Integer> columns, @Nullable String name) implements SessionStatement {}
 
   /** PREPARE, with the text that follows AS. Its columns are null if it returns no rows. */
   record Prepare(

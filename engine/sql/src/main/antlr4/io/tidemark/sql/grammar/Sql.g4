@@ -76,6 +76,7 @@ definition
       ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename
   | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
       addColumn (',' addColumn)*                                              # addColumns
+  | 'alter' 'table' 'only'? qualifiedName 'add' ('constraint' name)? 'primary' 'key' nameList # addKey
   | 'alter' 'source' ('if' exists='exists')? qualifiedName
       newType (',' newType)*                                                  # widenColumns
   | accessChange                                                              # changeAccess

@@ -250,8 +250,6 @@ public final class CatalogTerms {
       case "current_database" -> text("tidemark");
       case "current_schema" -> path.isEmpty() ? Exprs.nullOf(SqlType.TEXT) : text(path.getFirst());
       case "pg_is_in_recovery" -> Exprs.FALSE;
-      // No session can take such a lock, but pools release them all.
-      case "pg_advisory_unlock_all" -> text("");
       default -> null;
     };
   }

@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 public final class SessionFunctions {
   private static final Signature TEXT = new Signature(List.of(), SqlType.TEXT);
 
+  private static final Signature ON_KEY = new Signature(List.of(SqlType.BIGINT), SqlType.TEXT);
+  private static final Signature TEST_OF_KEY = new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN);
   private static final Signature ON_NODES = new Signature(List.of(SqlType.TEXT), SqlType.BOOLEAN);
   private static final Map<String, Signature> SIGNATURES =
       Map.ofEntries(
@@ -30,6 +32,12 @@ public final class SessionFunctions {
           Map.entry("pg_cancel_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
           Map.entry(
               "pg_terminate_backend", new Signature(List.of(SqlType.INTEGER), SqlType.BOOLEAN)),
+          Map.entry("pg_advisory_lock", ON_KEY),
+          Map.entry("pg_advisory_xact_lock", ON_KEY),
+          Map.entry("pg_try_advisory_lock", TEST_OF_KEY),
+          Map.entry("pg_try_advisory_xact_lock", TEST_OF_KEY),
+          Map.entry("pg_advisory_unlock", TEST_OF_KEY),
+          Map.entry("pg_advisory_unlock_all", TEXT),
           Map.entry("pin_epoch", new Signature(List.of(), SqlType.BIGINT)),
           Map.entry("release_epoch", new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN)),
           Map.entry(
@@ -55,6 +63,7 @@ public final class SessionFunctions {
       Set.of(
           "pg_cancel_backend",
           "pg_terminate_backend",
+          "pg_advisory_lock", "pg_advisory_xact_lock", "pg_try_advisory_lock", "pg_try_advisory_xact_lock", "pg_advisory_unlock", "pg_advisory_unlock_all",
           "pin_epoch",
           "release_epoch",
           "add_nodes",

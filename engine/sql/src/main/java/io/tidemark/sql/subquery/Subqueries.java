@@ -1,5 +1,6 @@
 package io.tidemark.sql.subquery;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -126,6 +127,11 @@ public final class Subqueries {
   public static boolean occurInWith(Expr expr, Collection<ColumnRef> columns) {
     return Exprs.anyMatch(
         expr, e -> isPlaceholder(e) && !Collections.disjoint(Exprs.columnUses(e), columns));
+  }
+
+  /** Replaces each outermost subquery, with any operand that it has. */
+  public static Expr replaced(Expr expr, UnaryOperator<Expr> replacement) {
+    return isPlaceholder(expr) ? replacement.apply(expr) : expr.mapChildren(child -> replaced(child, replacement));
   }
 
   static boolean isPlaceholder(Expr expr) {

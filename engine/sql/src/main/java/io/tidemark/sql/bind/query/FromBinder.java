@@ -345,9 +345,26 @@ final class FromBinder {
       return new Bound(join(side, left, right, List.of(on)), names);
     }
     if (!side.equals("inner")) {
-      throw SqlException.unsupported("a subquery in the ON clause of an outer join");
+      return new Bound(outerWithSubqueries(side, left, right, on), names);
     }
     return new Bound(binding.subqueries().over(cross(left, right).node()).where(on), names);
+  }
+
+  /** Computes each subquery for the rows of the one side that it reads. */
+  private LogicalNode outerWithSubqueries(String side, Bound left, Bound right, Expr on) {
+    SubqueryJoins lefts = binding.subqueries().over(left.node());
+    SubqueryJoins rights = binding.subqueries().over(right.node());
+    Expr resolved =
+        Subqueries.replaced(on, subquery -> {
+          if (!Subqueries.occurInWith(subquery, LogicalNodes.columns(right.node()))) {
+            return lefts.resolve(subquery);
+          }
+          if (Subqueries.occurInWith(subquery, LogicalNodes.columns(left.node())) || isLateral(left, right)) {
+            throw SqlException.unsupported("a subquery that reads both sides, in the ON clause of an outer join,");
+          }
+          return rights.resolve(subquery);
+        });
+    return join(side, new Bound(lefts.node(), left.names()), new Bound(rights.node(), right.names()), List.of(resolved));
   }
 
   private LogicalNode asOf(String side, Bound left, Bound right, List<Expr> on) {

@@ -294,7 +294,7 @@ public final class ExpressionBinder {
         unified.getFirst().type());
   }
 
-  private BoundQuery subquery(QueryContext query) {
+  BoundQuery subquery(QueryContext query) {
     return queries.apply(query, scope).materialized(binding);
   }
 

@@ -2,6 +2,10 @@ package io.tidemark.sql.bind.scalar;
 
 import static java.util.Objects.requireNonNull;
 
+import org.antlr.v4.runtime.ParserRuleContext;
+import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
+import io.tidemark.sql.grammar.SqlParser.ConjunctionContext;
+import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
@@ -114,11 +118,22 @@ final class PredicateBinder {
     if (in.query() == null && RowComparisons.isRow(in.predicate())) {
       return rows().among(in.predicate(), in.expressions().expression());
     }
+    if (RowComparisons.isRow(in.predicate())) {
+      return rows().among(in.predicate(), in.query(), in.not == null && isFilter(in));
+    }
     Expr operand = bind(in.predicate());
     if (in.query() != null) {
       return anyRow(operand, "=", in.query());
     }
     return new InLists(expressions).bind(operand, in.expressions().expression());
+  }
+
+  /** Returns whether only AND and OR lie between a test and WHERE, so that NULL counts as false. */
+  private static boolean isFilter(ParserRuleContext test) {
+    ParserRuleContext parent = test.getParent();
+    return parent instanceof SelectContext select
+        ? test.equals(select.where)
+        : (parent instanceof ConjunctionContext || parent instanceof ExpressionContext) && isFilter(parent);
   }
 
   private Expr quantified(QuantifiedContext quantified) {

@@ -1,5 +1,12 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.sql.logical.Sorts;
+import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.bind.BoundQuery;
+import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -54,6 +61,41 @@ record RowComparisons(ExpressionBinder expressions) {
     List<Expr> fields = operands("=", left);
     fields.forEach(field -> expressions.binding().countCopies(field, items.size() - 1));
     return Exprs.or(items.stream().map(item -> compare("=", fields, operands("=", item))).toList());
+  }
+
+  /**
+   * Binds IN with a subquery. Matches are found by a join on all fields. Only the rows with a NULL,
+   * on either side, are compared with all others, since only they can make the result NULL.
+   */
+  Expr among(ParserRuleContext left, QueryContext query, boolean nullIsFalse) {
+    List<Expr> fields = operands("=", left);
+    if (fields.stream().anyMatch(Subqueries::occurIn)) {
+      throw SqlException.unsupported("a subquery in a row that is looked up in another subquery");
+    }
+    BoundQuery found = expressions.subquery(query);
+    List<Expr> values = List.copyOf(found.columns());
+    Expr equal = compare("=", fields, values);
+    LogicalNode rows = Sorts.withoutSortedTies(found.node(), Exprs.columns(values));
+    Expr matches = exists(rows, equal);
+    if (nullIsFalse) {
+      return matches;
+    }
+    expressions.binding().countCopies(equal, 3);
+    Expr unknown = Exprs.not(Exprs.isNotNull(equal));
+    List<Expr> typed = Expr.map(fields, field -> expressions.binding().typing().settle(expressions.binding().typing().current(field)));
+    return new Expr.Case(
+        List.of(matches, exists(rows, hasNull(values), unknown), exists(rows, hasNull(typed), unknown)),
+        List.of(Exprs.TRUE, Exprs.nullOf(SqlType.BOOLEAN), Exprs.nullOf(SqlType.BOOLEAN)),
+        Exprs.FALSE,
+        SqlType.BOOLEAN);
+  }
+
+  private Expr exists(LogicalNode rows, Expr... conditions) {
+    return expressions.binding().subqueries().exists(LogicalNodes.filter(rows, Exprs.conjuncts(List.of(conditions))));
+  }
+
+  private static Expr hasNull(List<Expr> values) {
+    return Exprs.not(Exprs.and(Expr.map(values, Exprs::isNotNull)));
   }
 
   /** Whole rows count NULLs as equal in PostgreSQL, so only IS DISTINCT FROM takes them here. */

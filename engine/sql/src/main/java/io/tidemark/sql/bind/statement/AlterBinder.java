@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.FilePlace;
@@ -26,7 +28,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Binds ADD COLUMN. */
+/** Binds ADD COLUMN and ADD PRIMARY KEY. */
 final class AlterBinder {
   private AlterBinder() {}
 
@@ -72,6 +74,18 @@ final class AlterBinder {
         : new Statement.AddColumns(
             widened(relation, new TableElements(relation, added, binding)),
             relation.columns().size());
+  }
+
+  static Statement bind(AddKeyContext alter, Binding binding) {
+    var _ = binding.names().toChange(alter.qualifiedName());
+    Relation relation = binding.find(alter.qualifiedName());
+    binding.authorizer().requireOwner(relation);
+    ObjectKind.TABLE.require(relation);
+    if (relation instanceof Relation.Table table && !table.primaryKey().isEmpty()) {
+      throw Errors.of(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys are not allowed");
+    }
+    return new SessionStatement.AddKey(
+        relation.id(), Names.positions(relation, alter.nameList()), alter.name() == null ? null : alter.name().getText());
   }
 
   /** A field fills one column, so a new one of a like name could take it from existing views. */

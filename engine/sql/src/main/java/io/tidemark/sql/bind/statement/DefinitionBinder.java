@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -151,6 +152,7 @@ final class DefinitionBinder {
             (name.isInSystemSchema() ? target : TargetNames.outsideSystemSchemas(target)).name());
       }
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
+      case AddKeyContext alter -> AlterBinder.bind(alter, binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
       case AlterSourceContext alter -> pauseOrResume(alter, binding);
       case ResumeArchiveContext resume -> resumeArchive(resume, binding);

@@ -1,0 +1,198 @@
+package io.tidemark.router;
+
+import com.google.common.base.Suppliers;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
+import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.Batch;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.runtime.Clock;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Takes and renews the advisory locks of one gateway's sessions. A lock is held while a majority of
+ * the coordinators leases its key. It belongs to the client's loop.
+ */
+final class AdvisoryLocks {
+  private static final Duration RENEWAL = Duration.ofMillis(500);
+
+  /** The rest of a lease allows for clocks that run apart, and for ending the session. */
+  private static final long TRUSTED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() * 5 / 6;
+
+  /** A coordinator that has just started decides nothing for one lease's time. */
+  private static final long UNDECIDED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() * 2;
+
+  private static final int LONGEST_BACKOFF_MILLIS = 50;
+
+  private final Platform platform;
+  private final Clock clock;
+  private final Loop loop;
+  private final Supplier<CoordinatorList> roster;
+  private final IntConsumer endSession;
+  private final Supplier<RandomGenerator> random;
+  private final Map<Long, Claim> claims = new TreeMap<>();
+  private long round;
+  private boolean isRenewalDue;
+
+  private record Request(
+      long key, int pid, long sinceNanos, Duration patience, CompletableFuture<Optional<AdvisoryLock>> result) {}
+
+  AdvisoryLocks(Platform platform, Loop loop, Supplier<CoordinatorList> roster, IntConsumer endSession) {
+    this.platform = platform;
+    this.loop = loop;
+    this.roster = roster;
+    this.endSession = endSession;
+    clock = platform.clock();
+    random = Suppliers.memoize(platform::newRandom);
+    round = clock.wallMillis() << 16;
+  }
+
+  /** Works as {@link Cluster#lock} does. Safe from any thread. */
+  CompletableFuture<Optional<AdvisoryLock>> acquire(long key, int pid, Duration patience) {
+    Request request = new Request(key, pid, clock.nanos(), patience, new CompletableFuture<>());
+    loop.execute(() -> attempt(request));
+    return request.result;
+  }
+
+  void receive(NodeId coordinator, ToGateway.LocksGranted vote) {
+    for (Claim claim : List.copyOf(claims.values())) {
+      if (vote.round() >= claim.firstRound && vote.granted().contains(claim.request.key)) {
+        claim.granted(coordinator, vote.sentNanos());
+      } else if (vote.round() >= claim.firstRound && vote.taken().contains(claim.request.key)) {
+        claim.refusedBy(coordinator);
+      }
+    }
+  }
+
+  private void attempt(Request request) {
+    if (claims.containsKey(request.key)) {
+      retry(request);
+    } else if (!request.result.isDone()) {
+      claims.put(request.key, new Claim(request));
+      send();
+    }
+  }
+
+  /** Gateways that ask at the same time can split the votes, so each waits for a random time. */
+  private void retry(Request request) {
+    if (Duration.ofNanos(clock.nanos() - request.sinceNanos).compareTo(request.patience) > 0) {
+      request.result.complete(Optional.empty());
+    } else if (!request.result.isDone()) {
+      loop.schedule(Duration.ofMillis(1 + random.get().nextLong(LONGEST_BACKOFF_MILLIS)), () -> attempt(request));
+    }
+  }
+
+  private void send() {
+    ToCoordinator message = new ToCoordinator.ClaimLocks(++round, clock.nanos(), keys(true), keys(false));
+    roster.get().coordinators().forEach(each -> platform.network().send(each, Channel.COORDINATOR, message));
+    if (!isRenewalDue && !claims.isEmpty()) {
+      isRenewalDue = true;
+      loop.schedule(RENEWAL, () -> {
+        List.copyOf(claims.values()).forEach(Claim::review);
+        isRenewalDue = false;
+        send();
+      });
+    }
+  }
+
+  private List<Long> keys(boolean held) {
+    return claims.values().stream()
+        .filter(claim -> claim.isHeld == held && !claim.isLost())
+        .map(claim -> claim.request.key)
+        .toList();
+  }
+
+  private final class Claim implements AdvisoryLock {
+    final Request request;
+    final long firstRound = round + 1;
+    private final long sinceNanos = clock.nanos();
+
+    /** When the last message that each coordinator has granted was sent. */
+    private final Map<NodeId, Long> grants = new HashMap<>();
+
+    private final Set<NodeId> refusals = new HashSet<>();
+    private volatile long confirmedNanos;
+    volatile boolean isHeld;
+
+    Claim(Request request) {
+      this.request = request;
+    }
+
+    void granted(NodeId coordinator, long sentNanos) {
+      grants.merge(coordinator, sentNanos, Math::max);
+      CoordinatorList voters = roster.get();
+      List<Long> times = voters.coordinators().stream().filter(grants::containsKey).map(grants::get).sorted().toList();
+      if (voters.era() == 0 || times.size() < voters.majority() || isLost()) {
+        return;
+      }
+      confirmedNanos = times.get(times.size() - voters.majority());
+      if (!isHeld && clock.nanos() - confirmedNanos < TRUSTED_NANOS / 2) {
+        isHeld = true;
+        if (!request.result.complete(Optional.of(this))) {
+          withdraw();
+        }
+      }
+    }
+
+    void refusedBy(NodeId coordinator) {
+      refusals.add(coordinator);
+      if (!isHeld && refusals.size() >= roster.get().majority()) {
+        withdraw();
+        retry(request);
+      }
+    }
+
+    void review() {
+      if (isLost()) {
+        withdraw();
+        endSession.accept(request.pid);
+      } else if (!isHeld && (!refusals.isEmpty() || request.result.isDone())) {
+        withdraw();
+        retry(request);
+      } else if (!isHeld && clock.nanos() - sinceNanos > UNDECIDED_NANOS) {
+        withdraw();
+        request.result.completeExceptionally(
+            new SqlException(SqlState.CANNOT_CONNECT_NOW, "no majority of the coordinators answers for the lock"));
+      }
+    }
+
+    @Override
+    public boolean isLost() {
+      return isHeld && clock.nanos() - confirmedNanos > TRUSTED_NANOS;
+    }
+
+    @Override
+    public void release() {
+      loop.execute(this::withdraw);
+    }
+
+    private void withdraw() {
+      if (claims.remove(request.key, this)) {
+        send();
+      }
+    }
+  }
+}
