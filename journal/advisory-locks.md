@@ -1,0 +1,16 @@
+# Advisory locks
+
+Flyway takes `pg_try_advisory_xact_lock` before it reads its history, and has no setting that does without. Several copies of an application run it at once, through different gateways.
+
+| Option | Verdict |
+| --- | --- |
+| Always answer true, or lock within one gateway | Two copies would run one migration together. |
+| Ask all gateways, as `pg_terminate_backend` does | The list of gateways is what one coordinator has heard lately, so a cut hides a holder. Asking every member instead would keep applications from starting while any node is down. |
+| Records in the coordinators' log | A stored format and an expiry for something that ends with its session. |
+| Leases from a majority of the coordinators, in memory | Chosen |
+
+A gateway sends all keys that it holds or wants twice a second, and at each change. One message thus takes, renews and releases, and a lost one costs only time. A coordinator leases for 12 s, and the gateway trusts 10 s from when it *sent*. Then it ends the session, and a commit checks the lease itself, for a gateway that wakes from a pause.
+
+A coordinator that has just started has forgotten its leases, so for 12 s it only renews. That is also why the first lock in a new cluster waits. Three gateways can split three votes, so a try repeats for 200 ms, after random pauses, before it says false.
+
+The lock does not fence. A commit that was sent in time may land after the lease has ended. A change of the coordinators relies on the holder renewing with the new ones before a rival asks them, unless they have just started. `AdvisoryLocksTest` covers contention and a paused holder, but not that change.
