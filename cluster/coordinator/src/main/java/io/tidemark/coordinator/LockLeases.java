@@ -41,13 +41,20 @@ final class LockLeases {
     }
     byGateway.remove(gateway);
     Set<Long> taken =
-        byGateway.values().stream().flatMap(lease -> lease.keys.stream()).collect(Collectors.toSet());
+        byGateway.values().stream()
+            .flatMap(lease -> lease.keys.stream())
+            .collect(Collectors.toSet());
     List<Long> wanted = now - startNanos > LEASE_NANOS ? claim.wanted() : List.of();
     List<Long> granted =
-        Stream.concat(claim.held().stream(), wanted.stream()).filter(key -> !taken.contains(key)).toList();
+        Stream.concat(claim.held().stream(), wanted.stream())
+            .filter(key -> !taken.contains(key))
+            .toList();
     byGateway.put(gateway, new Lease(claim.round(), now, granted));
     return Optional.of(
         new ToGateway.LocksGranted(
-            claim.round(), claim.sentNanos(), granted, claim.wanted().stream().filter(taken::contains).toList()));
+            claim.round(),
+            claim.sentNanos(),
+            granted,
+            claim.wanted().stream().filter(taken::contains).toList()));
   }
 }

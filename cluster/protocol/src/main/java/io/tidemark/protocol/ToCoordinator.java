@@ -1,6 +1,5 @@
 package io.tidemark.protocol;
 
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.rights.SessionOrder;
@@ -11,6 +10,7 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;

@@ -1,35 +1,27 @@
 package io.tidemark.router;
 
 import com.google.common.base.Suppliers;
-import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.plan.rights.SessionOrder;
-import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
-import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
-import io.tidemark.types.Batch;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.runtime.Clock;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -58,9 +50,14 @@ final class AdvisoryLocks {
   private boolean isRenewalDue;
 
   private record Request(
-      long key, int pid, long sinceNanos, Duration patience, CompletableFuture<Optional<AdvisoryLock>> result) {}
+      long key,
+      int pid,
+      long sinceNanos,
+      Duration patience,
+      CompletableFuture<Optional<AdvisoryLock>> result) {}
 
-  AdvisoryLocks(Platform platform, Loop loop, Supplier<CoordinatorList> roster, IntConsumer endSession) {
+  AdvisoryLocks(
+      Platform platform, Loop loop, Supplier<CoordinatorList> roster, IntConsumer endSession) {
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;
@@ -101,20 +98,28 @@ final class AdvisoryLocks {
     if (Duration.ofNanos(clock.nanos() - request.sinceNanos).compareTo(request.patience) > 0) {
       request.result.complete(Optional.empty());
     } else if (!request.result.isDone()) {
-      loop.schedule(Duration.ofMillis(1 + random.get().nextLong(LONGEST_BACKOFF_MILLIS)), () -> attempt(request));
+      loop.schedule(
+          Duration.ofMillis(1 + random.get().nextLong(LONGEST_BACKOFF_MILLIS)),
+          () -> attempt(request));
     }
   }
 
   private void send() {
-    ToCoordinator message = new ToCoordinator.ClaimLocks(++round, clock.nanos(), keys(true), keys(false));
-    roster.get().coordinators().forEach(each -> platform.network().send(each, Channel.COORDINATOR, message));
+    ToCoordinator message =
+        new ToCoordinator.ClaimLocks(++round, clock.nanos(), keys(true), keys(false));
+    roster
+        .get()
+        .coordinators()
+        .forEach(each -> platform.network().send(each, Channel.COORDINATOR, message));
     if (!isRenewalDue && !claims.isEmpty()) {
       isRenewalDue = true;
-      loop.schedule(RENEWAL, () -> {
-        List.copyOf(claims.values()).forEach(Claim::review);
-        isRenewalDue = false;
-        send();
-      });
+      loop.schedule(
+          RENEWAL,
+          () -> {
+            List.copyOf(claims.values()).forEach(Claim::review);
+            isRenewalDue = false;
+            send();
+          });
     }
   }
 
@@ -144,7 +149,12 @@ final class AdvisoryLocks {
     void granted(NodeId coordinator, long sentNanos) {
       grants.merge(coordinator, sentNanos, Math::max);
       CoordinatorList voters = roster.get();
-      List<Long> times = voters.coordinators().stream().filter(grants::containsKey).map(grants::get).sorted().toList();
+      List<Long> times =
+          voters.coordinators().stream()
+              .filter(grants::containsKey)
+              .map(grants::get)
+              .sorted()
+              .toList();
       if (voters.era() == 0 || times.size() < voters.majority() || isLost()) {
         return;
       }
@@ -175,7 +185,9 @@ final class AdvisoryLocks {
       } else if (!isHeld && clock.nanos() - sinceNanos > UNDECIDED_NANOS) {
         withdraw();
         request.result.completeExceptionally(
-            new SqlException(SqlState.CANNOT_CONNECT_NOW, "no majority of the coordinators answers for the lock"));
+            new SqlException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "no majority of the coordinators answers for the lock"));
       }
     }
 

@@ -1,6 +1,5 @@
 package io.tidemark.router;
 
-import java.util.Optional;
 import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
@@ -11,6 +10,7 @@ import io.tidemark.types.SqlException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -174,8 +174,8 @@ public interface Cluster {
   }
 
   /**
-   * Takes an advisory lock for a session, which is ended if the lock is lost. The result is empty if
-   * others have it for longer than {@code patience}, and can be cancelled.
+   * Takes an advisory lock for a session, which is ended if the lock is lost. The result is empty
+   * if others have it for longer than {@code patience}, and can be cancelled.
    */
   default CompletableFuture<Optional<AdvisoryLock>> lock(long key, int pid, Duration patience) {
     throw SqlException.unsupported("an advisory lock without coordinators");

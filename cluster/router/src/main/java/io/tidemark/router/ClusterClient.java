@@ -2,7 +2,6 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
@@ -34,6 +33,7 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

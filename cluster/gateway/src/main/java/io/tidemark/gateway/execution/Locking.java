@@ -15,9 +15,11 @@ final class Locking {
 
   private Locking() {}
 
-  static Execution start(Session session, Kind kind, long key, Function<@Nullable Object, Execution> sequel) {
+  static Execution start(
+      Session session, Kind kind, long key, Function<@Nullable Object, Execution> sequel) {
     boolean waits = kind == Kind.PG_ADVISORY_LOCK || kind == Kind.PG_ADVISORY_XACT_LOCK;
-    boolean byTransaction = kind == Kind.PG_ADVISORY_XACT_LOCK || kind == Kind.PG_TRY_ADVISORY_XACT_LOCK;
+    boolean byTransaction =
+        kind == Kind.PG_ADVISORY_XACT_LOCK || kind == Kind.PG_TRY_ADVISORY_XACT_LOCK;
     Duration limit = session.variables().current().lockTimeout();
     Duration patience = !waits ? TRY : limit.isZero() ? ChronoUnit.FOREVER.getDuration() : limit;
     return Pending.after(

@@ -143,7 +143,10 @@ final class SessionCalls {
     }
     return switch (call.kind()) {
       case PIN_EPOCH -> pin(withResult);
-      case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK, PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK ->
+      case PG_ADVISORY_LOCK,
+          PG_ADVISORY_XACT_LOCK,
+          PG_TRY_ADVISORY_LOCK,
+          PG_TRY_ADVISORY_XACT_LOCK ->
           Locking.start(session, call.kind(), number(arguments[0]), withResult);
       case PG_ADVISORY_UNLOCK -> withResult.apply(session.locks().unlock(number(arguments[0])));
       case PG_ADVISORY_UNLOCK_ALL -> {

@@ -2,9 +2,6 @@ package io.tidemark.gateway.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.IdentityHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.SearchPath;
 import io.tidemark.plan.catalog.Actor;
@@ -14,6 +11,9 @@ import io.tidemark.router.Snapshot;
 import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.router.AdvisoryLock;
 import io.tidemark.router.Cluster;
 import io.tidemark.types.SqlException;
@@ -37,7 +38,8 @@ public final class OwnLocks {
     releaseUnused();
     if (byKey.size() == MAX_LOCKS && !byKey.containsKey(key)) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_LOCKS + " advisory locks");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can have at most " + MAX_LOCKS + " advisory locks");
     }
     return byKey.computeIfAbsent(key, _ -> new Uses(cluster.lock(key, pid, patience))).lock;
   }
@@ -86,11 +88,13 @@ public final class OwnLocks {
   }
 
   private void releaseUnused() {
-    byKey.values().removeIf(uses -> {
-      if (!isUsed(uses) && !uses.lock.cancel(false)) {
-        var _ = uses.lock.thenAccept(lock -> lock.ifPresent(AdvisoryLock::release));
-      }
-      return !isUsed(uses);
-    });
+    byKey
+        .values()
+        .removeIf(uses -> {
+          if (!isUsed(uses) && !uses.lock.cancel(false)) {
+            var _ = uses.lock.thenAccept(lock -> lock.ifPresent(AdvisoryLock::release));
+          }
+          return !isUsed(uses);
+        });
   }
 }

@@ -2,7 +2,6 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.access.Authorizer;
@@ -12,6 +11,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.ddl.Transactions;
@@ -79,11 +79,16 @@ public final class PendingDdl {
       return false;
     }
     List<Integer> notNull =
-        Stream.concat(table.notNull().stream(), key.columns().stream()).distinct().sorted().toList();
+        Stream.concat(table.notNull().stream(), key.columns().stream())
+            .distinct()
+            .sorted()
+            .toList();
     catalog = beforeLastStep;
     addPart(
         new Statement.Create(
-            table.withPrimaryKey(key.columns()).withNotNull(notNull).withGivenKeyName(key.name()), false, false),
+            table.withPrimaryKey(key.columns()).withNotNull(notNull).withGivenKeyName(key.name()),
+            false,
+            false),
         requireNonNull(steps.removeLast().actor()));
     return true;
   }

@@ -36,7 +36,13 @@ final class KeyProof {
 
   /** Those whose values are equal only if their texts are. */
   private static final Set<SqlType.Kind> PLAIN_KINDS =
-      Set.of(SqlType.Kind.BOOLEAN, SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.TEXT, SqlType.Kind.VARCHAR);
+      Set.of(
+          SqlType.Kind.BOOLEAN,
+          SqlType.Kind.SMALLINT,
+          SqlType.Kind.INTEGER,
+          SqlType.Kind.BIGINT,
+          SqlType.Kind.TEXT,
+          SqlType.Kind.VARCHAR);
 
   /**
    * Some of the rows. In its formulas, a column reference stands for an unknown value.
@@ -75,7 +81,9 @@ final class KeyProof {
   private static boolean isUnique(List<Part> parts, List<Integer> columns) {
     return areApart(parts, columns)
         && parts.stream()
-            .allMatch(part -> part.key != null && part.key.stream().allMatch(each -> follows(each, part.at(columns))));
+            .allMatch(part ->
+                part.key != null
+                    && part.key.stream().allMatch(each -> follows(each, part.at(columns))));
   }
 
   private static boolean follows(Expr value, Collection<Expr> known) {
@@ -89,7 +97,8 @@ final class KeyProof {
     for (int i = 0; i < parts.size(); i++) {
       Part one = parts.get(i);
       for (Part other : parts.subList(0, i)) {
-        if (columns.stream().noneMatch(column -> differ(one, other, column) || differ(other, one, column))) {
+        if (columns.stream()
+            .noneMatch(column -> differ(one, other, column) || differ(other, one, column))) {
           return false;
         }
       }
@@ -114,19 +123,26 @@ final class KeyProof {
 
   private List<Part> parts(Rel rel) {
     List<Part> parts = ++operators > MAX_OPERATORS ? null : split(rel);
-    return parts == null || parts.size() > MAX_PARTS ? List.of(unknown(rel, null, List.of())) : parts;
+    return parts == null || parts.size() > MAX_PARTS
+        ? List.of(unknown(rel, null, List.of()))
+        : parts;
   }
 
   private @Nullable List<Part> split(Rel rel) {
     return switch (rel) {
       case Rel.Scan scan -> scanned(scan);
       case Rel.Values values ->
-          values.rows().stream().map(row -> new Part(formulas(row, List.of()), List.of(), Set.of())).toList();
+          values.rows().stream()
+              .map(row -> new Part(formulas(row, List.of()), List.of(), Set.of()))
+              .toList();
       case Rel.Project(Rel input, List<Expr> outputs) ->
           parts(input).stream().map(part -> part.with(formulas(outputs, part.values))).toList();
       case Rel.Filter(Rel input, Expr condition) ->
-          parts(input).stream().flatMap(part -> filtered(part, formula(condition, part.values))).toList();
-      case Rel.Union union -> union.inputs().stream().flatMap(input -> parts(input).stream()).toList();
+          parts(input).stream()
+              .flatMap(part -> filtered(part, formula(condition, part.values)))
+              .toList();
+      case Rel.Union union ->
+          union.inputs().stream().flatMap(input -> parts(input).stream()).toList();
       case Rel.Aggregate aggregate -> grouped(aggregate);
       case Rel.Join join -> joined(join);
       case Rel.TopN top when top.ranking() == Rel.Ranking.ROW_NUMBER && top.limit() == 1 ->
@@ -145,7 +161,8 @@ final class KeyProof {
         return parts;
       }
     }
-    return List.of(unknown(scan, key, relation instanceof Relation.Table table ? table.notNull() : List.of()));
+    return List.of(
+        unknown(scan, key, relation instanceof Relation.Table table ? table.notNull() : List.of()));
   }
 
   private static Stream<Part> filtered(Part part, Expr condition) {
@@ -155,7 +172,8 @@ final class KeyProof {
     Stream<Part> rest = Stream.of(part);
     if (condition instanceof Expr.Call(String function, List<Expr> operands, _)) {
       if (function.equals("is not null")) {
-        return Stream.of(new Part(part.values, part.key, Sets.union(part.present, Set.copyOf(operands))));
+        return Stream.of(
+            new Part(part.values, part.key, Sets.union(part.present, Set.copyOf(operands))));
       }
       for (Expr conjunct : function.equals("and") ? operands : List.<Expr>of()) {
         rest = rest.flatMap(each -> filtered(each, conjunct));
@@ -171,12 +189,19 @@ final class KeyProof {
     for (Part part : input) {
       byConstants
           .computeIfAbsent(
-              Expr.map(part.at(aggregate.keys()), value -> value instanceof Expr.Literal ? value : new Expr.ColumnRef(0, SqlType.UNKNOWN)),
+              Expr.map(
+                  part.at(aggregate.keys()),
+                  value ->
+                      value instanceof Expr.Literal
+                          ? value
+                          : new Expr.ColumnRef(0, SqlType.UNKNOWN)),
               _ -> new ArrayList<>())
           .add(part);
     }
-    List<Part> groups = byConstants.values().stream().map(alike -> groupsOf(alike, aggregate)).toList();
-    return !groups.isEmpty() && areApart(groups, IntStream.range(0, aggregate.keys().size()).boxed().toList())
+    List<Part> groups =
+        byConstants.values().stream().map(alike -> groupsOf(alike, aggregate)).toList();
+    return !groups.isEmpty()
+            && areApart(groups, IntStream.range(0, aggregate.keys().size()).boxed().toList())
         ? groups
         : List.of(groupsOf(input, aggregate));
   }
@@ -189,9 +214,14 @@ final class KeyProof {
     for (int column : keys) {
       List<Integer> earlier = keys.subList(0, values.size());
       List<Expr> forms =
-          input.stream().map(part -> renamed(part.values.get(column), part.at(earlier), values)).distinct().toList();
+          input.stream()
+              .map(part -> renamed(part.values.get(column), part.at(earlier), values))
+              .distinct()
+              .toList();
       Expr value =
-          forms.size() == 1 && follows(forms.getFirst(), values) ? forms.getFirst() : unknown(aggregate.types().get(values.size()));
+          forms.size() == 1 && follows(forms.getFirst(), values)
+              ? forms.getFirst()
+              : unknown(aggregate.types().get(values.size()));
       values.add(value);
       if (!presentIn(input, List.of(column)).isEmpty()) {
         present.add(value);
@@ -201,7 +231,9 @@ final class KeyProof {
   }
 
   private static Expr renamed(Expr value, List<Expr> from, List<Expr> to) {
-    return from.contains(value) ? to.get(from.indexOf(value)) : value.mapChildren(child -> renamed(child, from, to));
+    return from.contains(value)
+        ? to.get(from.indexOf(value))
+        : value.mapChildren(child -> renamed(child, from, to));
   }
 
   private @Nullable List<Part> joined(Rel.Join join) {
@@ -231,7 +263,9 @@ final class KeyProof {
 
   /** A NULL key matches nothing, so one on each side would give two rows with the same key. */
   private @Nullable List<Part> merged(Rel.Join join, List<Part> left, List<Part> right) {
-    if (join.condition() != null || !isUnique(left, join.leftKeys()) || !isUnique(right, join.rightKeys())) {
+    if (join.condition() != null
+        || !isUnique(left, join.leftKeys())
+        || !isUnique(right, join.rightKeys())) {
       return null;
     }
     List<Expr> values = join.types().stream().map(this::unknown).toList();
@@ -259,7 +293,11 @@ final class KeyProof {
   private List<Part> widened(List<Part> parts, Rel rel) {
     List<SqlType> types = rel.types();
     return parts.stream()
-        .map(part -> part.with(concat(part.values, types.stream().skip(part.values.size()).map(this::unknown).toList())))
+        .map(part ->
+            part.with(
+                concat(
+                    part.values,
+                    types.stream().skip(part.values.size()).map(this::unknown).toList())))
         .toList();
   }
 
@@ -273,10 +311,12 @@ final class KeyProof {
   }
 
   private List<Expr> formulas(List<Expr> outputs, List<Expr> input) {
-    return Expr.map(outputs, output -> {
-      Expr value = formula(output, input);
-      return size(value) > MAX_TERMS ? unknown(value.type()) : value;
-    });
+    return Expr.map(
+        outputs,
+        output -> {
+          Expr value = formula(output, input);
+          return size(value) > MAX_TERMS ? unknown(value.type()) : value;
+        });
   }
 
   /** Puts the input's formulas in, and works out what is constant. Casts that lose nothing go. */
@@ -292,12 +332,14 @@ final class KeyProof {
     }
     if (!isVolatile(value) && value.children().stream().allMatch(Expr.Literal.class::isInstance)) {
       try {
-        return new Expr.Literal(TextFormat.format(value.type(), Evaluator.valueOf(value), 0), value.type());
+        return new Expr.Literal(
+            TextFormat.format(value.type(), Evaluator.valueOf(value), 0), value.type());
       } catch (SqlException _) {
         return unknown(value.type());
       }
     }
-    return value instanceof Expr.Cast(Expr operand, SqlType type) && Widenings.holds(type, operand.type())
+    return value instanceof Expr.Cast(Expr operand, SqlType type)
+            && Widenings.holds(type, operand.type())
         ? operand
         : value;
   }

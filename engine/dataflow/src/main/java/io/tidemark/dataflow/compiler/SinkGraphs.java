@@ -30,7 +30,9 @@ final class SinkGraphs {
               .formatted(view.name(), input));
     }
     List<Integer> unique = rows.traits().uniqueKey();
-    if (!sink.key().isEmpty() && (unique == null || !sink.key().containsAll(unique)) && !KeyProof.isUnique(view.plan(), sink.key(), others)) {
+    if (!sink.key().isEmpty()
+        && (unique == null || !sink.key().containsAll(unique))
+        && !KeyProof.isUnique(view.plan(), sink.key(), others)) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "the key of sink \"%s\" is not known to be unique in \"%s\": %s"

@@ -1,7 +1,7 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ public sealed interface SessionStatement extends Statement {
   record Lock() implements SessionStatement {}
 
   /** ADD PRIMARY KEY, which amends a CREATE TABLE that its transaction has yet to commit. */
-  record AddKey(RelationId table, List<Integer> columns, @Nullable String name) implements SessionStatement {}
+  record AddKey(RelationId table, List<Integer> columns, @Nullable String name)
+      implements SessionStatement {}
 
   /** PREPARE, with the text that follows AS. Its columns are null if it returns no rows. */
   record Prepare(

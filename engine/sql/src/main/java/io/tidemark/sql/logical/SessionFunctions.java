@@ -15,7 +15,8 @@ public final class SessionFunctions {
   private static final Signature TEXT = new Signature(List.of(), SqlType.TEXT);
 
   private static final Signature ON_KEY = new Signature(List.of(SqlType.BIGINT), SqlType.TEXT);
-  private static final Signature TEST_OF_KEY = new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN);
+  private static final Signature TEST_OF_KEY =
+      new Signature(List.of(SqlType.BIGINT), SqlType.BOOLEAN);
   private static final Signature ON_NODES = new Signature(List.of(SqlType.TEXT), SqlType.BOOLEAN);
   private static final Map<String, Signature> SIGNATURES =
       Map.ofEntries(
@@ -63,7 +64,12 @@ public final class SessionFunctions {
       Set.of(
           "pg_cancel_backend",
           "pg_terminate_backend",
-          "pg_advisory_lock", "pg_advisory_xact_lock", "pg_try_advisory_lock", "pg_try_advisory_xact_lock", "pg_advisory_unlock", "pg_advisory_unlock_all",
+          "pg_advisory_lock",
+          "pg_advisory_xact_lock",
+          "pg_try_advisory_lock",
+          "pg_try_advisory_xact_lock",
+          "pg_advisory_unlock",
+          "pg_advisory_unlock_all",
           "pin_epoch",
           "release_epoch",
           "add_nodes",

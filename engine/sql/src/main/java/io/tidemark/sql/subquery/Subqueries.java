@@ -1,6 +1,5 @@
 package io.tidemark.sql.subquery;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -131,7 +131,9 @@ public final class Subqueries {
 
   /** Replaces each outermost subquery, with any operand that it has. */
   public static Expr replaced(Expr expr, UnaryOperator<Expr> replacement) {
-    return isPlaceholder(expr) ? replacement.apply(expr) : expr.mapChildren(child -> replaced(child, replacement));
+    return isPlaceholder(expr)
+        ? replacement.apply(expr)
+        : expr.mapChildren(child -> replaced(child, replacement));
   }
 
   static boolean isPlaceholder(Expr expr) {

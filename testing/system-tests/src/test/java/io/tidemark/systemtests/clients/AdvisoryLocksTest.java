@@ -41,13 +41,18 @@ class AdvisoryLocksTest {
     try (Connection near = cluster.connect(0);
         Connection far = cluster.connect(1)) {
       try (Connection holder = cluster.connect(0)) {
-        run(holder, "SELECT pg_advisory_lock(1), pg_advisory_lock(1), pg_advisory_lock(2), pg_advisory_lock(3)");
+        run(
+            holder,
+            "SELECT pg_advisory_lock(1), pg_advisory_lock(1), pg_advisory_lock(2), pg_advisory_lock(3)");
         run(holder, "BEGIN; SELECT pg_advisory_xact_lock(4)");
-        assertThat(Rows.of(holder, "SELECT pg_advisory_unlock(1), pg_advisory_unlock(4)").getFirst()).matches("t.*f.*");
+        assertThat(
+                Rows.of(holder, "SELECT pg_advisory_unlock(1), pg_advisory_unlock(4)").getFirst())
+            .matches("t.*f.*");
         for (int key = 1; key <= 4; key++) {
           assertThat(tries(near, key) || tries(far, key)).isFalse();
         }
-        assertThatThrownBy(() -> run(far, "SET LOCAL lock_timeout = 50; SELECT pg_advisory_lock(1)"))
+        assertThatThrownBy(
+                () -> run(far, "SET LOCAL lock_timeout = 50; SELECT pg_advisory_lock(1)"))
             .hasFieldOrPropertyWithValue("SQLState", "55P03");
         assertThatThrownBy(() -> run(far, "SET statement_timeout = 50; SELECT pg_advisory_lock(2)"))
             .hasFieldOrPropertyWithValue("SQLState", "57014");
@@ -69,18 +74,19 @@ class AdvisoryLocksTest {
     AtomicInteger inside = new AtomicInteger();
     List<Callable<Boolean>> clients =
         IntStream.range(0, 6)
-            .<Callable<Boolean>>mapToObj(client -> () -> {
-              try (Connection sql = cluster.connect(client % 3)) {
-                for (int i = 0; i < 8; i++) {
-                  run(sql, "BEGIN; SELECT pg_advisory_xact_lock(7)");
-                  assertThat(inside.incrementAndGet()).isOne();
-                  run(sql, "INSERT INTO turns SELECT count(*) FROM turns");
-                  inside.decrementAndGet();
-                  run(sql, "COMMIT");
-                }
-              }
-              return true;
-            })
+            .<Callable<Boolean>>mapToObj(client ->
+                () -> {
+                  try (Connection sql = cluster.connect(client % 3)) {
+                    for (int i = 0; i < 8; i++) {
+                      run(sql, "BEGIN; SELECT pg_advisory_xact_lock(7)");
+                      assertThat(inside.incrementAndGet()).isOne();
+                      run(sql, "INSERT INTO turns SELECT count(*) FROM turns");
+                      inside.decrementAndGet();
+                      run(sql, "COMMIT");
+                    }
+                  }
+                  return true;
+                })
             .toList();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Boolean> each : threads.invokeAll(clients)) {

@@ -43,10 +43,13 @@ class DbtTest {
   @Test
   void dbtBuildsTestsAndChangesThePipeline(@TempDir Path dir) throws Exception {
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
-        LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL)) {
+        LocalCluster cluster =
+            LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL)) {
       port = cluster.sqlPort(0);
-      List.of("orders", "carts", "stock_moves", "leaders").forEach(topic -> kafka.createTopic(topic, 1));
-      psql("CREATE USER ann IN ROLE pg_create_source, pg_create_sink; CREATE USER bob; GRANT CREATE ON DATABASE tidemark TO ann");
+      List.of("orders", "carts", "stock_moves", "leaders")
+          .forEach(topic -> kafka.createTopic(topic, 1));
+      psql(
+          "CREATE USER ann IN ROLE pg_create_source, pg_create_sink; CREATE USER bob; GRANT CREATE ON DATABASE tidemark TO ann");
       writeProject(kafka.address());
       AtomicLong sent = new AtomicLong();
       AtomicBoolean done = new AtomicBoolean();
@@ -55,14 +58,21 @@ class DbtTest {
         Future<?> orders = threads.submit(() -> sendOrders(kafka, sent, done));
         try {
           assertThat(dbt("build").checkedOutput()).contains("PASS=15 WARN=0 ERROR=0");
-          assertThat(psql("SELECT has_table_privilege('bob', 'shop.top_sellers', 'select'), obj_description('shop.top_sellers'::regclass)"))
+          assertThat(
+                  psql(
+                      "SELECT has_table_privilege('bob', 'shop.top_sellers', 'select'), obj_description('shop.top_sellers'::regclass)"))
               .isEqualTo("t|The best");
           Future<List<Long>> prices = threads.submit(() -> pricesSeen(cluster, done));
           expired = sent.get();
-          eventually().until(() -> Long.parseLong(psql("SELECT sum(orders) FROM shop.seller_revenue")) > expired);
+          eventually()
+              .until(() ->
+                  Long.parseLong(psql("SELECT sum(orders) FROM shop.seller_revenue")) > expired);
           kafka.expire("orders", expired);
           changeWithoutHistory();
-          eventually().until(() -> psql("SELECT sum(revenue) / sum(orders) = 6 FROM shop.seller_revenue").equals("t"));
+          eventually()
+              .until(() ->
+                  psql("SELECT sum(revenue) / sum(orders) = 6 FROM shop.seller_revenue")
+                      .equals("t"));
           done.set(true);
           assertThat(prices.get()).containsExactly(2L, 6L);
         } finally {
@@ -106,16 +116,22 @@ class DbtTest {
   }
 
   private void awaitTotals(long orders) {
-    eventually().untilAsserted(() -> assertThat(psql(TOTALS)).isEqualTo(orders + "|" + 6 * orders + ".00"));
+    eventually()
+        .untilAsserted(() -> assertThat(psql(TOTALS)).isEqualTo(orders + "|" + 6 * orders + ".00"));
   }
 
-  private static boolean sendOrders(KafkaBroker kafka, AtomicLong sent, AtomicBoolean done) throws Exception {
+  private static boolean sendOrders(KafkaBroker kafka, AtomicLong sent, AtomicBoolean done)
+      throws Exception {
     try (KafkaProducer<String, String> producer =
-        new KafkaProducer<>(Map.of("bootstrap.servers", kafka.address(), "linger.ms", 20), new StringSerializer(), new StringSerializer())) {
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka.address(), "linger.ms", 20),
+            new StringSerializer(),
+            new StringSerializer())) {
       while (!done.get()) {
         List<Future<?>> batch = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
-          batch.add(producer.send(new ProducerRecord<>("orders", ORDER.formatted(sent.get() + i, i))));
+          batch.add(
+              producer.send(new ProducerRecord<>("orders", ORDER.formatted(sent.get() + i, i))));
         }
         for (Future<?> each : batch) {
           each.get();
@@ -132,21 +148,27 @@ class DbtTest {
     AtomicLong most = new AtomicLong();
     try (Connection sql = cluster.connect(1);
         Statement statement = sql.createStatement()) {
-      eventually().dontCatchUncaughtExceptions().pollInSameThread().atMost(Duration.ofMinutes(5)).until(() -> {
-        boolean isLast = done.get();
-        try (ResultSet row = statement.executeQuery(
-            "SELECT *, (SELECT sum(revenue) FROM shop.top_sellers) FROM (%s) t".formatted(TOTALS))) {
-          row.next();
-          long orders = row.getLong(1);
-          assertThat(orders).isGreaterThanOrEqualTo(most.getAndSet(orders));
-          long price = orders == 0 ? 2 : row.getLong(2) / orders;
-          assertThat(row.getLong(2)).isEqualTo(row.getLong(3)).isEqualTo(price * orders);
-          if (prices.isEmpty() || prices.getLast() != price) {
-            prices.add(price);
-          }
-        }
-        return isLast;
-      });
+      eventually()
+          .dontCatchUncaughtExceptions()
+          .pollInSameThread()
+          .atMost(Duration.ofMinutes(5))
+          .until(() -> {
+            boolean isLast = done.get();
+            try (ResultSet row =
+                statement.executeQuery(
+                    "SELECT *, (SELECT sum(revenue) FROM shop.top_sellers) FROM (%s) t"
+                        .formatted(TOTALS))) {
+              row.next();
+              long orders = row.getLong(1);
+              assertThat(orders).isGreaterThanOrEqualTo(most.getAndSet(orders));
+              long price = orders == 0 ? 2 : row.getLong(2) / orders;
+              assertThat(row.getLong(2)).isEqualTo(row.getLong(3)).isEqualTo(price * orders);
+              if (prices.isEmpty() || prices.getLast() != price) {
+                prices.add(price);
+              }
+            }
+            return isLast;
+          });
     }
     return prices;
   }
@@ -154,13 +176,19 @@ class DbtTest {
   /** Makes a model of each of the example's statements. */
   private void writeProject(String brokers) throws IOException {
     Path example = Commands.home().resolve("examples/marrowgate");
-    String script = Files.readString(example.resolve("sources.sql")) + Files.readString(example.resolve("views.sql"));
+    String script =
+        Files.readString(example.resolve("sources.sql"))
+            + Files.readString(example.resolve("views.sql"));
     for (MatchResult statement :
-        Pattern.compile("(?s)CREATE (SOURCE|MATERIALIZED VIEW) (\\w+) (?:AS)?(.*?);").matcher(script).results().toList()) {
+        Pattern.compile("(?s)CREATE (SOURCE|MATERIALIZED VIEW) (\\w+) (?:AS)?(.*?);")
+            .matcher(script)
+            .results()
+            .toList()) {
       write(
           "models/" + statement.group(2) + ".sql",
           (statement.group(1).equals("SOURCE") ? "{{ config(materialized='source') }}" : "")
-              + statement.group(3)
+              + statement
+                  .group(3)
                   .replace(":'brokers'", "'" + brokers + "'")
                   .replaceAll("FROM (\\w+)", "FROM {{ ref('$1') }}"));
     }
@@ -170,9 +198,14 @@ class DbtTest {
         {{ config(materialized='sink') }}
         FROM {{ ref('seller_revenue') }} WITH (connector = 'kafka', brokers = '%s',
           topic = 'leaders', format = 'json', key = 'seller_id', envelope = 'upsert')
-        """.formatted(brokers));
-    write("models/best.sql", "{{ config(materialized='view') }} SELECT seller_id FROM {{ ref('top_sellers') }} -- end");
-    write("models/known.sql", "{{ config(materialized='table') }} SELECT * FROM {{ ref('fees') }} -- end");
+        """
+            .formatted(brokers));
+    write(
+        "models/best.sql",
+        "{{ config(materialized='view') }} SELECT seller_id FROM {{ ref('top_sellers') }} -- end");
+    write(
+        "models/known.sql",
+        "{{ config(materialized='table') }} SELECT * FROM {{ ref('fees') }} -- end");
     write("seeds/fees.csv", "country,fee\nde,0.1\n");
     write(
         "models/schema.yml",
@@ -217,7 +250,9 @@ class DbtTest {
   }
 
   private Commands.Result dbt(String... arguments) {
-    ProcessBuilder call = new ProcessBuilder(PostgresTools.INSTALLED.resolve("dbt/bin/dbt").toString(), "--no-use-colors");
+    ProcessBuilder call =
+        new ProcessBuilder(
+            PostgresTools.INSTALLED.resolve("dbt/bin/dbt").toString(), "--no-use-colors");
     call.command().addAll(List.of(arguments));
     call.environment().put("PYTHONPATH", Commands.home().resolve("deploy/dbt").toString());
     call.environment().put("PYTHONDONTWRITEBYTECODE", "1");
@@ -228,7 +263,11 @@ class DbtTest {
   }
 
   private static List<String> outcomes(String output, String word) {
-    return Pattern.compile("shop\\.(\\w+) [. ]*\\[" + word).matcher(output).results().map(each -> each.group(1)).toList();
+    return Pattern.compile("shop\\.(\\w+) [. ]*\\[" + word)
+        .matcher(output)
+        .results()
+        .map(each -> each.group(1))
+        .toList();
   }
 
   private String psql(String sql) {

@@ -48,12 +48,19 @@ class MigrationToolsTest {
 
   @Test
   void flywayAppliesEachMigrationOnceThoughAllGatewaysAreAsked(@TempDir Path dir) throws Exception {
-    write(dir, "V1__sales.sql", "CREATE TABLE sales (shop int, amount int); INSERT INTO sales VALUES (1, 5), (1, 7);");
+    write(
+        dir,
+        "V1__sales.sql",
+        "CREATE TABLE sales (shop int, amount int); INSERT INTO sales VALUES (1, 5), (1, 7);");
     write(dir, "V2__more.sql", "INSERT INTO sales VALUES (2, 1);");
-    write(dir, "R__totals.sql", "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT sum(amount) AS n FROM sales;");
+    write(
+        dir,
+        "R__totals.sql",
+        "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT sum(amount) AS n FROM sales;");
     List<Callable<Integer>> deployments =
         IntStream.range(0, 3)
-            .<Callable<Integer>>mapToObj(node -> () -> flyway(node, dir).migrate().migrationsExecuted)
+            .<Callable<Integer>>mapToObj(
+                node -> () -> flyway(node, dir).migrate().migrationsExecuted)
             .toList();
     int executed = 0;
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -64,10 +71,18 @@ class MigrationToolsTest {
     assertThat(executed).isEqualTo(3);
     assertThat(psql("TABLE flyway.totals")).isEqualTo("13");
 
-    write(dir, "V3__bad.sql", "INSERT INTO sales VALUES (3, 100); INSERT INTO sales VALUES (3, 1 / 0);");
-    assertThatThrownBy(() -> flyway(1, dir).migrate()).isInstanceOf(FlywayException.class).hasMessageContaining("22012");
+    write(
+        dir,
+        "V3__bad.sql",
+        "INSERT INTO sales VALUES (3, 100); INSERT INTO sales VALUES (3, 1 / 0);");
+    assertThatThrownBy(() -> flyway(1, dir).migrate())
+        .isInstanceOf(FlywayException.class)
+        .hasMessageContaining("22012");
     write(dir, "V3__bad.sql", "ALTER TABLE sales ADD COLUMN fee int DEFAULT 1;");
-    write(dir, "R__totals.sql", "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT sum(amount - fee) AS n FROM sales;");
+    write(
+        dir,
+        "R__totals.sql",
+        "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT sum(amount - fee) AS n FROM sales;");
     assertThat(flyway(2, dir).migrate().migrationsExecuted).isEqualTo(2);
     flyway(0, dir).validate();
     assertThat(psql("TABLE flyway.totals")).isEqualTo("10");
@@ -100,14 +115,16 @@ class MigrationToolsTest {
     liquibase(dir, tool -> tool.update(""));
     assertThat(psql("TABLE liquibase.names")).isEqualTo("none");
     liquibase(dir, tool -> tool.rollback(1, ""));
-    assertThat(psql("SELECT id, to_regclass('liquibase.names') FROM liquibase.databasechangelog")).isEqualTo("1|");
+    assertThat(psql("SELECT id, to_regclass('liquibase.names') FROM liquibase.databasechangelog"))
+        .isEqualTo("1|");
   }
 
   @Test
   void typeormRunsAMigrationOnceAndRevertsIt() throws Exception {
     Path script = Path.of(requireNonNull(getClass().getResource("typeorm.js")).toURI());
     ProcessBuilder node = new ProcessBuilder("node", script.toString(), "" + cluster.sqlPort(1));
-    node.environment().put("NODE_PATH", PostgresTools.INSTALLED.resolve("typeorm/node_modules").toString());
+    node.environment()
+        .put("NODE_PATH", PostgresTools.INSTALLED.resolve("typeorm/node_modules").toString());
     assertThat(Commands.run(node).checkedOutput()).isEqualTo("done\n");
   }
 
@@ -125,7 +142,10 @@ class MigrationToolsTest {
   }
 
   private static Flyway flyway(int node, Path dir) {
-    return Flyway.configure().dataSource(url(node), "flyway", "").locations("filesystem:" + dir).load();
+    return Flyway.configure()
+        .dataSource(url(node), "flyway", "")
+        .locations("filesystem:" + dir)
+        .load();
   }
 
   private static String url(int node) {

@@ -355,16 +355,24 @@ final class FromBinder {
     SubqueryJoins lefts = binding.subqueries().over(left.node());
     SubqueryJoins rights = binding.subqueries().over(right.node());
     Expr resolved =
-        Subqueries.replaced(on, subquery -> {
-          if (!Subqueries.occurInWith(subquery, LogicalNodes.columns(right.node()))) {
-            return lefts.resolve(subquery);
-          }
-          if (Subqueries.occurInWith(subquery, LogicalNodes.columns(left.node())) || isLateral(left, right)) {
-            throw SqlException.unsupported("a subquery that reads both sides, in the ON clause of an outer join,");
-          }
-          return rights.resolve(subquery);
-        });
-    return join(side, new Bound(lefts.node(), left.names()), new Bound(rights.node(), right.names()), List.of(resolved));
+        Subqueries.replaced(
+            on,
+            subquery -> {
+              if (!Subqueries.occurInWith(subquery, LogicalNodes.columns(right.node()))) {
+                return lefts.resolve(subquery);
+              }
+              if (Subqueries.occurInWith(subquery, LogicalNodes.columns(left.node()))
+                  || isLateral(left, right)) {
+                throw SqlException.unsupported(
+                    "a subquery that reads both sides, in the ON clause of an outer join,");
+              }
+              return rights.resolve(subquery);
+            });
+    return join(
+        side,
+        new Bound(lefts.node(), left.names()),
+        new Bound(rights.node(), right.names()),
+        List.of(resolved));
   }
 
   private LogicalNode asOf(String side, Bound left, Bound right, List<Expr> on) {

@@ -2,10 +2,6 @@ package io.tidemark.sql.bind.scalar;
 
 import static java.util.Objects.requireNonNull;
 
-import org.antlr.v4.runtime.ParserRuleContext;
-import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
-import io.tidemark.sql.grammar.SqlParser.ConjunctionContext;
-import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
@@ -14,6 +10,8 @@ import io.tidemark.sql.bind.PaddedText;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BetweenContext;
 import io.tidemark.sql.grammar.SqlParser.ComparisonContext;
+import io.tidemark.sql.grammar.SqlParser.ConjunctionContext;
+import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.InContext;
 import io.tidemark.sql.grammar.SqlParser.IsContext;
 import io.tidemark.sql.grammar.SqlParser.IsDistinctContext;
@@ -23,10 +21,12 @@ import io.tidemark.sql.grammar.SqlParser.PlainContext;
 import io.tidemark.sql.grammar.SqlParser.PredicateContext;
 import io.tidemark.sql.grammar.SqlParser.QuantifiedContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.SelectContext;
 import io.tidemark.sql.logical.Exprs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +133,8 @@ final class PredicateBinder {
     ParserRuleContext parent = test.getParent();
     return parent instanceof SelectContext select
         ? test.equals(select.where)
-        : (parent instanceof ConjunctionContext || parent instanceof ExpressionContext) && isFilter(parent);
+        : (parent instanceof ConjunctionContext || parent instanceof ExpressionContext)
+            && isFilter(parent);
   }
 
   private Expr quantified(QuantifiedContext quantified) {

@@ -1,23 +1,23 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.types.SqlType;
-import io.tidemark.sql.logical.Sorts;
-import io.tidemark.sql.logical.LogicalNodes;
-import io.tidemark.sql.logical.LogicalNode;
-import io.tidemark.sql.bind.BoundQuery;
-import io.tidemark.sql.subquery.Subqueries;
-import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.plan.Expr;
+import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.Sorts;
+import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -82,16 +82,27 @@ record RowComparisons(ExpressionBinder expressions) {
     }
     expressions.binding().countCopies(equal, 3);
     Expr unknown = Exprs.not(Exprs.isNotNull(equal));
-    List<Expr> typed = Expr.map(fields, field -> expressions.binding().typing().settle(expressions.binding().typing().current(field)));
+    List<Expr> typed =
+        Expr.map(
+            fields,
+            field ->
+                expressions
+                    .binding()
+                    .typing()
+                    .settle(expressions.binding().typing().current(field)));
     return new Expr.Case(
-        List.of(matches, exists(rows, hasNull(values), unknown), exists(rows, hasNull(typed), unknown)),
+        List.of(
+            matches, exists(rows, hasNull(values), unknown), exists(rows, hasNull(typed), unknown)),
         List.of(Exprs.TRUE, Exprs.nullOf(SqlType.BOOLEAN), Exprs.nullOf(SqlType.BOOLEAN)),
         Exprs.FALSE,
         SqlType.BOOLEAN);
   }
 
   private Expr exists(LogicalNode rows, Expr... conditions) {
-    return expressions.binding().subqueries().exists(LogicalNodes.filter(rows, Exprs.conjuncts(List.of(conditions))));
+    return expressions
+        .binding()
+        .subqueries()
+        .exists(LogicalNodes.filter(rows, Exprs.conjuncts(List.of(conditions))));
   }
 
   private static Expr hasNull(List<Expr> values) {

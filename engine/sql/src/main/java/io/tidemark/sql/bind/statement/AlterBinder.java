@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.FilePlace;
@@ -15,8 +13,10 @@ import io.tidemark.plan.source.FieldNames;
 import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.AddColumnContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.sql.grammar.SqlParser.ColumnDefinitionContext;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -85,7 +85,9 @@ final class AlterBinder {
       throw Errors.of(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys are not allowed");
     }
     return new SessionStatement.AddKey(
-        relation.id(), Names.positions(relation, alter.nameList()), alter.name() == null ? null : alter.name().getText());
+        relation.id(),
+        Names.positions(relation, alter.nameList()),
+        alter.name() == null ? null : alter.name().getText());
   }
 
   /** A field fills one column, so a new one of a like name could take it from existing views. */

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -20,6 +19,7 @@ import io.tidemark.sql.bind.TargetNames;
 import io.tidemark.sql.grammar.SqlParser.AcceptAllStateContext;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.sql.grammar.SqlParser.AddKeyContext;
 import io.tidemark.sql.grammar.SqlParser.AlterBackupContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
