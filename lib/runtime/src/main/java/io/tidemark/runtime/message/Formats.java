@@ -74,15 +74,10 @@ final class Formats {
       return variants(Members.variants(type));
     }
     return switch (type.getSimpleName()) {
-      case "long", "Long" -> format((Sink out, Long value) -> out.number(value), Source::number);
-      case "int", "Integer" ->
-          format((Sink out, Integer value) -> out.number(value), in -> (int) in.number());
-      case "boolean", "Boolean" ->
-          format((Sink out, Boolean value) -> out.number(value ? 1 : 0), in -> in.number() != 0);
-      case "double", "Double" ->
-          format(
-              (Sink out, Double value) -> out.number(Double.doubleToRawLongBits(value)),
-              in -> Double.longBitsToDouble(in.number()));
+      case "long", "Long" -> format(Sink::number, Source::number);
+      case "int", "Integer" -> format(Sink::integer, Source::integer);
+      case "boolean", "Boolean" -> format(Sink::flag, Source::flag);
+      case "double", "Double" -> format(Sink::fraction, Source::fraction);
       case "String" ->
           format(
               (Sink out, String value) -> out.bytes(value.getBytes(UTF_8)),
@@ -215,18 +210,22 @@ final class Formats {
     return bits;
   }
 
-  @SuppressWarnings("unchecked") // Each format is given only values of its own type.
   private static <T> Format format(BiConsumer<Sink, T> writer, Function<Source, Object> reader) {
-    return new Format() {
-      @Override
-      public void write(Sink out, Object value) {
-        writer.accept(out, (T) value);
-      }
+    return new Pair<>(writer, reader);
+  }
 
-      @Override
-      public Object read(Source in) {
-        return reader.apply(in);
-      }
-    };
+  /** The compiler sees through a record's fields, and so calls the two functions directly. */
+  private record Pair<T>(BiConsumer<Sink, T> writer, Function<Source, Object> reader)
+      implements Format {
+    @Override
+    @SuppressWarnings("unchecked") // Each format is given only values of its own type.
+    public void write(Sink out, Object value) {
+      writer.accept(out, (T) value);
+    }
+
+    @Override
+    public Object read(Source in) {
+      return reader.apply(in);
+    }
   }
 }

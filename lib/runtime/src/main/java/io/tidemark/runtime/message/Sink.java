@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's buffer for the message that it is encoding. {@link Source} reads the result. */
-final class Sink {
+public final class Sink {
   private static final int KEPT_BYTES = 32 << 10;
 
   /** From this size on, two more copies of an array cost more than a part of its own. */
@@ -20,6 +20,8 @@ final class Sink {
   private final Map<AddedField, byte[]> added = new LinkedHashMap<>();
   private @Nullable List<byte[]> attachments;
 
+  Sink() {}
+
   void begin(@Nullable List<byte[]> attachments) {
     this.attachments = attachments;
     size = 0;
@@ -28,15 +30,18 @@ final class Sink {
   }
 
   /** Returns the number by which an {@link AddedField} names the record that begins here. */
-  int beginRecord() {
+  public int beginRecord() {
     return records++;
   }
 
-  void add(AddedField field, Format format, Object value) {
-    Sink apart = new Sink();
-    apart.begin(attachments);
-    format.write(apart, value);
-    added.put(field, apart.end());
+  /** Writes an {@link AddedField}, if it is set. */
+  public void added(Format format, int record, int tag, @Nullable Object value) {
+    if (value != null) {
+      Sink apart = new Sink();
+      apart.begin(attachments);
+      format.write(apart, value);
+      added.put(new AddedField(record, tag), apart.end());
+    }
   }
 
   byte[] end() {
@@ -58,7 +63,19 @@ final class Sink {
     return message;
   }
 
-  void number(long value) {
+  public void integer(int value) {
+    number(value);
+  }
+
+  public void flag(boolean value) {
+    number(value ? 1 : 0);
+  }
+
+  public void fraction(double value) {
+    number(Double.doubleToRawLongBits(value));
+  }
+
+  public void number(long value) {
     reserve(Varints.MAX_BYTES);
     size = Varints.write(data, size, value);
   }
@@ -76,8 +93,8 @@ final class Sink {
     }
   }
 
-  void nullable(Format format, @Nullable Object value) {
-    number(value == null ? 0 : 1);
+  public void nullable(Format format, @Nullable Object value) {
+    flag(value != null);
     if (value != null) {
       format.write(this, value);
     }

@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link Sink} wrote. */
-final class Source {
+public final class Source {
   private final byte[] data;
   private final List<byte[]> attachments;
   private final Map<AddedField, byte[]> added;
@@ -29,13 +29,13 @@ final class Source {
   }
 
   /** Counts as {@link Sink#beginRecord} does. */
-  int beginRecord() {
+  public int beginRecord() {
     return records++;
   }
 
   /** Returns null if the sender did not set the field, or does not know it. */
-  @Nullable Object added(AddedField field, Format format) {
-    byte[] bytes = added.get(field);
+  public @Nullable Object added(Format format, int record, int tag) {
+    byte[] bytes = added.get(new AddedField(record, tag));
     if (bytes == null) {
       return null;
     }
@@ -45,7 +45,19 @@ final class Source {
     return value;
   }
 
-  long number() {
+  public int integer() {
+    return (int) number();
+  }
+
+  public boolean flag() {
+    return number() != 0;
+  }
+
+  public double fraction() {
+    return Double.longBitsToDouble(number());
+  }
+
+  public long number() {
     long value = Varints.read(data, at);
     at = Varints.skip(data, at);
     return value;
@@ -65,11 +77,15 @@ final class Source {
     return Arrays.copyOfRange(data, at - length, at);
   }
 
-  @Nullable Object nullable(Format format) {
-    return number() == 0 ? null : format.read(this);
+  public @Nullable Object nullable(Format format) {
+    return flag() ? format.read(this) : null;
   }
 
-  Object share(Shareable value) {
+  /** Returns the record, or an equal one that has been read before if it is {@link Shareable}. */
+  Object share(Object record) {
+    if (!(record instanceof Shareable value)) {
+      return record;
+    }
     pool = pool == null ? new Shareable.Pool() : pool;
     return pool.share(value);
   }

@@ -267,6 +267,27 @@ class CodecTest {
 
   record Pair(long left, long right) {}
 
+  private record Numbers(long wide, boolean flag, int narrow, double fraction, Long boxed) {}
+
+  @Test
+  void aMessageKeepsEachKindOfNumberToItsLimits() {
+    for (Numbers sent :
+        List.of(
+            new Numbers(Long.MIN_VALUE, true, Integer.MAX_VALUE, -0.0, -1L),
+            new Numbers(Long.MAX_VALUE, false, Integer.MIN_VALUE, Double.NaN, null))) {
+      assertThat(MessageCodec.decode(MessageCodec.encode(sent), List.of(), Numbers.class))
+          .isEqualTo(sent);
+    }
+  }
+
+  record Letter(char value) {}
+
+  @Test
+  void aMessageWithAnotherKindOfNumberIsRefusedByName() {
+    assertThatThrownBy(() -> MessageCodec.encode(new Letter('a')))
+        .hasMessageContaining("char value");
+  }
+
   @Test
   void refusesBytesOfAnotherType() {
     assertThatThrownBy(() -> Codec.decode(Codec.encode(new Stamp(1, 2)), Tree.class))
