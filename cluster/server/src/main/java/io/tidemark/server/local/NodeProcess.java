@@ -1,5 +1,8 @@
 package io.tidemark.server.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
 import io.tidemark.protocol.Role;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.NodeConfig;
@@ -61,7 +64,16 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     return !arguments.isEmpty() && !arguments.contains(protocolOption());
   }
 
+  /** On Linux, Java gives no arguments at all if they are longer than a page. */
   private static List<String> argumentsOf(ProcessHandle process) {
+    if (System.getProperty("os.name").equals("Linux")) {
+      try {
+        byte[] line = Files.readAllBytes(Path.of("/proc/" + process.pid(), "cmdline"));
+        return Splitter.on('\0').omitEmptyStrings().splitToList(new String(line, UTF_8));
+      } catch (IOException ended) {
+        return List.of();
+      }
+    }
     return List.of(process.info().arguments().orElse(new String[0]));
   }
 

@@ -101,8 +101,10 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void oneNodeIsACluster() {
-    try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1))) {
+  void oneNodeIsAClusterHoweverLongItsOptionsAre() {
+    var options = new LocalCluster.Options(1, 0, "1g", 16, "", "-Dpadding=" + "x".repeat(5000));
+    try (LocalCluster cluster = LocalCluster.start(dir, options)) {
+      assertThat(cluster.members().getFirst().pid()).isPresent();
       PostgresTools.psql(cluster.sqlPort(0), "CREATE TABLE t (n int); INSERT INTO t VALUES (1)");
       assertThat(PostgresTools.psql(cluster.sqlPort(0), "SELECT n FROM t")).isEqualTo("1");
     }
