@@ -25,7 +25,7 @@ final class PrepareCommand implements Callable<Integer> {
    * It has groups and plain workers, as large clusters do. It asks for a password, since it may run
    * beside a node on a machine with other users.
    */
-  private static final ScratchCluster.Shape SHAPE = new ScratchCluster.Shape(4, 1, 8, 4, true);
+  private static final ScratchCluster.Shape SHAPE = new ScratchCluster.Shape(4, 1, 0, 8, 4, true);
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int EVENTS_PER_SECOND = 2_000;

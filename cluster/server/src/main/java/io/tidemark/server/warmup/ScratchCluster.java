@@ -44,8 +44,9 @@ public final class ScratchCluster implements AutoCloseable {
    * What the cluster is like.
    *
    * @param servers how many of the nodes are coordinators and gateways as well as workers
+   * @param bareGateways how many more are gateways alone, and so ask other nodes for every row
    */
-  public record Shape(int nodes, int servers, int shards, int groupedFrom, boolean secure) {}
+  public record Shape(int nodes, int servers, int bareGateways, int shards, int groupedFrom, boolean secure) {}
 
   private final Path folder;
   private final Shape shape;
@@ -84,7 +85,7 @@ public final class ScratchCluster implements AutoCloseable {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:%d/tidemark?sslmode=%s&socketTimeout=%d&preferQueryMode=extendedForPrepared"
             .formatted(
-                sqlPorts.get(number % shape.servers),
+                sqlPorts.get(number % sqlPorts.size()),
                 shape.secure ? "require" : "disable",
                 Math.max(0, timeLeft().toSeconds()) + 1),
         "tidemark",
@@ -119,14 +120,14 @@ public final class ScratchCluster implements AutoCloseable {
   }
 
   private void startNodes(@Nullable Credentials credentials) throws IOException {
-    List<Integer> ports = freePorts(2 * shape.nodes);
-    sqlPorts.addAll(ports.subList(shape.nodes, ports.size()));
+    int all = shape.nodes + shape.bareGateways;
+    List<Integer> ports = freePorts(2 * all);
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     for (int i = 0; i < shape.servers; i++) {
       coordinators.put(name(i), "127.0.0.1:" + ports.get(i));
     }
     String clusterId = UUID.randomUUID().toString();
-    for (int i = 0; i < shape.nodes; i++) {
+    for (int i = 0; i < all; i++) {
       String address = "127.0.0.1:" + ports.get(i);
       NodeConfig config =
           new NodeConfig(
@@ -134,11 +135,11 @@ public final class ScratchCluster implements AutoCloseable {
               clusterId,
               i < shape.servers
                   ? EnumSet.of(Role.COORDINATOR, Role.WORKER, Role.GATEWAY)
-                  : EnumSet.of(Role.WORKER),
+                  : EnumSet.of(i < shape.nodes ? Role.WORKER : Role.GATEWAY),
               folder.resolve(name(i).name()),
               address,
               address,
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), sqlPorts.get(i)),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.get(all + i)),
               coordinators,
               Loss.NONE,
               Set.of(),
@@ -150,6 +151,9 @@ public final class ScratchCluster implements AutoCloseable {
               shape.nodes,
               shape.groupedFrom,
               credentials);
+      if (config.roles().contains(Role.GATEWAY)) {
+        sqlPorts.add(config.sqlAddress().getPort());
+      }
       if (i < shape.servers) {
         Node.format(config);
       }

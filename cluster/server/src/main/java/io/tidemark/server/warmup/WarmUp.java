@@ -3,6 +3,8 @@ package io.tidemark.server.warmup;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.tidemark.gateway.wire.GatewayMetrics;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.node.NodeConfig;
 import java.io.IOException;
@@ -33,6 +35,7 @@ public final class WarmUp {
   private static final int EVENTS_PER_SECOND = 40_000;
   private static final int CLIENTS = 12;
   private static final int CONNECTIONS_PER_CLIENT = 18;
+  private static final int WORKERS = ShardPlacement.REPLICAS;
   private static final int SHARDS = 48;
 
   /** Smaller nodes are for trials and tests, which gain more from starting at once. */
@@ -71,12 +74,9 @@ public final class WarmUp {
             (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME));
     List<Level> levels = loggers.stream().map(Logger::getEffectiveLevel).toList();
     loggers.forEach(logger -> logger.setLevel(Level.OFF));
-    var shape =
-        new ScratchCluster.Shape(
-            3, 3, SHARDS, WorkerGroups.GROUPED_FROM, node.credentials() != null);
     Exception failure = null;
     long startNanos = System.nanoTime();
-    try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, longest)) {
+    try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shapeFor(node), longest)) {
       new WarmUp(cluster).exercise();
     } catch (IOException
         | GeneralSecurityException
@@ -106,6 +106,20 @@ public final class WarmUp {
   public static boolean suits(NodeConfig node) {
     return node.memoryBytes() >= LEAST_MEMORY_BYTES
         && (node.lanes() >= 2 || node.workers() >= MANY_WORKERS);
+  }
+
+  /** Only the code that the node will run is worth compiling. */
+  private static ScratchCluster.Shape shapeFor(NodeConfig node) {
+    boolean readsRemotely =
+        node.roles().contains(Role.GATEWAY)
+            && (node.workers() > WORKERS || !node.roles().contains(Role.WORKER));
+    return new ScratchCluster.Shape(
+        WORKERS,
+        node.roles().contains(Role.COORDINATOR) ? WORKERS : 1,
+        readsRemotely ? 1 : 0,
+        SHARDS,
+        WorkerGroups.GROUPED_FROM,
+        node.credentials() != null);
   }
 
   private static Path folderOf(NodeConfig node) {
