@@ -1,9 +1,12 @@
+{{- range include "tidemark.sets" . | fromYaml }}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: {{ .Release.Name }}
-  labels: {{ include "tidemark.labels" . }}
+  name: {{ .name }}
+  labels: {{ toJson .labels }}
 spec:
   maxUnavailable: 1
   selector:
-    matchLabels: {{ include "tidemark.labels" . }}
+    matchLabels: {{ toJson .labels }}
+{{- end }}

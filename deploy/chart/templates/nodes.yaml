@@ -1,26 +1,28 @@
 {{- $name := .Release.Name }}
-{{- $domain := printf "%s-nodes.%s.svc:%d" $name .Release.Namespace (add1 .Values.port) }}
+{{- $suffix := printf "%s.svc:%d" .Release.Namespace (add1 .Values.port) }}
 {{- $coordinators := list }}
 {{- range until 3 }}
-{{- $coordinators = append $coordinators (printf "%s-%d=%s-%d.%s" $name . $name . $domain) }}
+{{- $coordinators = append $coordinators (printf "%s-%d=%s-%d.%s-nodes.%s" $name . $name . $name $suffix) }}
 {{- end }}
+{{- range $role, $set := include "tidemark.sets" . | fromYaml }}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $name }}
-  labels: {{ include "tidemark.labels" . }}
+  name: {{ $set.name }}
+  labels: {{ toJson $set.labels }}
 spec:
-  serviceName: {{ $name }}-nodes
-  replicas: {{ .Values.replicas }}
+  serviceName: {{ $set.domain }}
+  replicas: {{ $set.size.replicas }}
   # No pod is ready until all coordinators run.
   podManagementPolicy: Parallel
   # A node that has restarted gets its share of the work back gradually.
   minReadySeconds: 30
   selector:
-    matchLabels: {{ include "tidemark.labels" . }}
+    matchLabels: {{ toJson $set.labels }}
   template:
     metadata:
-      labels: {{ include "tidemark.labels" . }}
+      labels: {{ toJson $set.labels }}
     spec:
       terminationGracePeriodSeconds: 20
       enableServiceLinks: false
@@ -32,30 +34,33 @@ spec:
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: {{ include "tidemark.labels" $ }}
+            matchLabels: {{ toJson $set.labels }}
         {{- end }}
       containers:
         - name: node
-          image: {{ quote .Values.image }}
+          image: {{ quote $.Values.image }}
           args:
             - node
             - --create-cluster
+            {{- if eq $role "serving" }}
+            - --roles=serving
+            {{- end }}
             - --name=$(POD)
-            - --cluster-id={{ .Release.Namespace }}-{{ $name }}
+            - --cluster-id={{ $.Release.Namespace }}-{{ $name }}
             - --coordinators={{ join "," $coordinators }}
-            - --workers={{ .Values.replicas }}
-            - --advertise=$(POD).{{ $domain }}
-            - --sql=0.0.0.0:{{ .Values.port }}
-            - --listen=0.0.0.0:{{ add1 .Values.port }}
-            - --http=0.0.0.0:{{ add .Values.port 2 }}
+            - --workers={{ $.Values.replicas }}
+            - --advertise=$(POD).{{ $set.domain }}.{{ $suffix }}
+            - --sql=0.0.0.0:{{ $.Values.port }}
+            - --listen=0.0.0.0:{{ add1 $.Values.port }}
+            - --http=0.0.0.0:{{ add $.Values.port 2 }}
             - --machine=$(MACHINE)
             - --zone=$(ZONE)
-            - --lanes={{ .Values.cpus }}
-            - --memory={{ .Values.memoryGiB }}g
+            - --lanes={{ $set.size.cpus }}
+            - --memory={{ $set.size.memoryGiB }}g
             # The volume's own folder belongs to root.
             - --data-dir=/var/lib/tidemark/data
             - --credentials=/etc/tidemark
-            {{- range .Values.nodeOptions }}
+            {{- range $.Values.nodeOptions }}
             - {{ quote . }}
             {{- end }}
           env:
@@ -66,22 +71,22 @@ spec:
             - {name: TIDEMARK_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=1 -Dsun.net.inetaddr.negative.ttl=1}
           # A limit on CPU time would stop the node for a part of every 100 ms.
           resources:
-            requests: {cpu: {{ .Values.cpus }}, memory: {{ add1 .Values.memoryGiB }}Gi}
-            limits: {memory: {{ add1 .Values.memoryGiB }}Gi}
+            requests: {cpu: {{ $set.size.cpus }}, memory: {{ add1 $set.size.memoryGiB }}Gi}
+            limits: {memory: {{ add1 $set.size.memoryGiB }}Gi}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
           # A new coordinator opens this port only once it has heard from the others.
           startupProbe:
-            httpGet: {path: /health, port: {{ add .Values.port 2 }}, scheme: HTTPS}
+            httpGet: {path: /health, port: {{ add $.Values.port 2 }}, scheme: HTTPS}
             periodSeconds: 2
             failureThreshold: 300
           livenessProbe:
-            httpGet: {path: /health, port: {{ add .Values.port 2 }}, scheme: HTTPS}
+            httpGet: {path: /health, port: {{ add $.Values.port 2 }}, scheme: HTTPS}
             timeoutSeconds: 15
             periodSeconds: 20
           readinessProbe:
-            httpGet: {path: /ready, port: {{ add .Values.port 2 }}, scheme: HTTPS}
+            httpGet: {path: /ready, port: {{ add $.Values.port 2 }}, scheme: HTTPS}
             timeoutSeconds: 3
             periodSeconds: 2
           volumeMounts:
@@ -89,14 +94,15 @@ spec:
             - {name: credentials, mountPath: /etc/tidemark, readOnly: true}
       volumes:
         - name: credentials
-          secret: {secretName: {{ .Values.credentialsSecret }}, defaultMode: 0440}
+          secret: {secretName: {{ $.Values.credentialsSecret }}, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata:
         name: data
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.storageClassName }}
+        {{- with $.Values.storageClassName }}
         storageClassName: {{ . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.disk }}}
+          requests: {storage: {{ $set.size.disk }}}
+{{- end }}

@@ -181,6 +181,7 @@ final class ClusterCommand {
             Objects.requireNonNullElse(serving, cluster.serving().nodes()), !noWarmUp);
         System.out.println("The cluster is up. Connect with: " + cluster.psqlCommand());
         System.out.println("Its console is at " + cluster.consoleUrl());
+        folder.description().adviceOnQueries().ifPresent(System.out::println);
       }
       return 0;
     }

@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,10 @@ public record ClusterDescription(
   private static final int PORTS_PER_NODE = 10;
 
   private static final int SHARDS_PER_NODE = 4;
+
+  /** From so many on, a gateway has to ask other nodes for most rows. */
+  private static final int SERVED_FROM_WORKERS = 8;
+
   private static final long SERVER_BYTES = 2L << 30;
 
   public ClusterDescription {
@@ -114,6 +120,19 @@ public record ClusterDescription(
 
   public String psqlCommand() {
     return "psql -h %s -p %d -U tidemark".formatted(layout.host(), basePort);
+  }
+
+  /** Says where applications should send their queries, unless any node will do. */
+  public Optional<String> adviceOnQueries() {
+    if (serving.nodes() > 0) {
+      return Optional.of(
+          IntStream.range(nodes, allNodes())
+              .mapToObj(index -> layout.host() + ":" + (peerPort(index) - 1))
+              .collect(Collectors.joining(", ", "Send applications' queries to ", "")));
+    }
+    return Math.max(nodes, layout.workers()) < SERVED_FROM_WORKERS
+        ? Optional.empty()
+        : Optional.of("Queries would cost far less on a serving node, which --serving 1 adds.");
   }
 
   public String consoleUrl() {

@@ -37,7 +37,11 @@ class ChartTest {
   private static final String HELM =
       Path.of(System.getProperty("user.home"), ".cache/tidemark/helm/bin/helm").toString();
   private static final String CHART = Commands.home().resolve("deploy/chart").toString();
-  private static final int PODS = 4;
+
+  /** The number of the serving pod, which comes after the usual ones. */
+  private static final int SERVING = 4;
+
+  private static final int PODS = SERVING + 1;
 
   @TempDir Path dir;
 
@@ -46,7 +50,7 @@ class ChartTest {
   private final int[] disks = new int[PODS];
   private final int[] moves = new int[PODS];
   private String password = "";
-  private JsonNode container = JsonMapper.shared().missingNode();
+  private List<JsonNode> sets = List.of();
 
   @AfterEach
   void killAll() throws InterruptedException {
@@ -59,26 +63,36 @@ class ChartTest {
   void theChartIsSoundAndRefusesWhatCannotWork() {
     Commands.run(HELM, "lint", "--strict", CHART, "--set=image=tidemark:1").checkedOutput();
 
-    assertThatThrownBy(() -> render("replicas=2")).hasMessageContaining("replicas");
-    assertThatThrownBy(() -> render("memory=8")).hasMessageContaining("memory");
+    assertThatThrownBy(() -> render("replicas=2", "Service")).hasMessageContaining("replicas");
+    assertThatThrownBy(() -> render("memory=8", "Service")).hasMessageContaining("memory");
+  }
+
+  @Test
+  void queriesGoToServingNodesFromEightPodsOn() {
+    assertThat(podsOf("shop-queries", "replicas=7")).containsExactly("7 of shop");
+    assertThat(podsOf("shop-queries", "replicas=8")).containsExactly("2 of shop-serving");
+    assertThat(podsOf("shop-queries", "replicas=8,serving.replicas=0")).containsExactly("8 of shop");
+    assertThat(podsOf("shop-queries", "serving.replicas=1")).containsExactly("1 of shop-serving");
+    assertThat(podsOf("shop", "replicas=8")).containsExactly("8 of shop");
   }
 
   @Test
   void oneCommandCreatesRestartsAndJoinsButNeverStartsASecondCluster() throws Exception {
-    container =
-        render(
-                "replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}"
-                    .formatted(PODS, port))
-            .at("/spec/template/spec/containers/0");
+    String values =
+        "replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}".formatted(SERVING, port);
+    sets = render(values + ",serving.replicas=1,serving.cpus=1,serving.memoryGiB=1", "StatefulSet");
     password =
         Commands.run(Commands.tidemark("credentials", "--dir=" + dir.resolve("secret")))
             .checkedOutput()
             .lines()
             .toList()
             .getLast();
-    start(0, 1, 2, 3);
+    start(0, 1, 2, 3, SERVING);
     awaitAllReady();
     awaitSql(3, "CREATE TABLE kept (n int); INSERT INTO kept VALUES (7)");
+    assertThat(awaitSql(SERVING, "SELECT n FROM kept")).isEqualTo("7");
+    assertThat(awaitSql(0, "SELECT name FROM tidemark.nodes WHERE roles = 'serving'"))
+        .isEqualTo("shop-serving-0");
 
     killAll();
     start(0, 1, 2, 3);
@@ -115,17 +129,45 @@ class ChartTest {
     assertThat(awaitSql(1, "SELECT sum(n) FROM kept")).isEqualTo("15");
   }
 
-  /** Returns the chart's StatefulSet. */
-  private static JsonNode render(String values) {
+  /** Describes the pods that a service leads to. */
+  private static List<String> podsOf(String service, String values) {
+    List<JsonNode> selectors =
+        render(values, "Service").stream()
+            .filter(each -> nameOf(each).equals(service))
+            .map(each -> each.at("/spec/selector"))
+            .toList();
+    return render(values, "StatefulSet").stream()
+        .filter(set -> selectors.contains(set.at("/spec/template/metadata/labels")))
+        .map(set -> set.at("/spec/replicas").asInt() + " of " + nameOf(set))
+        .toList();
+  }
+
+  private static String nameOf(JsonNode object) {
+    return object.at("/metadata/name").asString();
+  }
+
+  private String nameOf(int pod) {
+    return nameOf(setOf(pod)) + "-" + pod % SERVING;
+  }
+
+  private JsonNode setOf(int pod) {
+    return sets.get(pod / SERVING);
+  }
+
+  private JsonNode containerOf(int pod) {
+    return setOf(pod).at("/spec/template/spec/containers/0");
+  }
+
+  /** Returns the chart's objects of one kind. */
+  private static List<JsonNode> render(String values, String kind) {
     String yaml =
         Commands.run(
                 HELM, "template", "shop", CHART, "-n", "sales", "--set=image=tidemark:1," + values)
             .checkedOutput();
     return StreamSupport.stream(new Yaml().loadAll(yaml).spliterator(), false)
         .map(JsonMapper.shared()::<JsonNode>valueToTree)
-        .filter(object -> object.path("kind").asString().equals("StatefulSet"))
-        .findAny()
-        .orElseThrow();
+        .filter(object -> object.path("kind").asString().equals(kind))
+        .toList();
   }
 
   private void start(int... pods) throws IOException {
@@ -133,7 +175,7 @@ class ChartTest {
     Files.writeString(
         hosts,
         IntStream.range(0, PODS)
-            .mapToObj(pod -> "%s shop-%d.shop-nodes.sales.svc\n".formatted(addressOf(pod), pod))
+            .mapToObj(pod -> "%s %s.%s.sales.svc\n".formatted(addressOf(pod), nameOf(pod), setOf(pod).at("/spec/serviceName").asString()))
             .collect(Collectors.joining("", "127.0.0.1 localhost\n", "")));
     for (int pod : pods) {
       Map<String, String> variables = variablesOf(pod);
@@ -143,7 +185,7 @@ class ChartTest {
       inPod.put("/var/lib/tidemark", dir.resolve(pod + "-disk" + disks[pod]).toString());
       inPod.put("/etc/tidemark", dir.resolve("secret").toString());
       List<String> arguments = new ArrayList<>();
-      container.path("args").forEach(argument -> arguments.add(argument.asString()));
+      containerOf(pod).path("args").forEach(argument -> arguments.add(argument.asString()));
       inPod.forEach((from, to) -> arguments.replaceAll(argument -> argument.replace(from, to)));
       ProcessBuilder node = Commands.tidemark(arguments.toArray(String[]::new));
       node.environment()
@@ -157,9 +199,9 @@ class ChartTest {
 
   private Map<String, String> variablesOf(int pod) {
     Map<String, String> fields =
-        Map.of("metadata.name", "shop-" + pod, "spec.nodeName", "host" + pod);
+        Map.of("metadata.name", nameOf(pod), "spec.nodeName", "host" + pod);
     Map<String, String> variables = new HashMap<>();
-    for (JsonNode variable : container.path("env")) {
+    for (JsonNode variable : containerOf(pod).path("env")) {
       String field = variable.at("/valueFrom/fieldRef/fieldPath").asString("");
       variables.put(
           variable.path("name").asString(),
@@ -174,8 +216,8 @@ class ChartTest {
 
   private void awaitAllReady() {
     for (String probe : List.of("startupProbe", "livenessProbe", "readinessProbe")) {
-      JsonNode get = container.path(probe).path("httpGet");
-      for (int pod = 0; pod < PODS; pod++) {
+      for (int pod : running.keySet()) {
+        JsonNode get = containerOf(pod).path(probe).path("httpGet");
         String url =
             "%s://%s:%d%s"
                 .formatted(

@@ -29,6 +29,7 @@ class ServingClusterTest {
         Connection gateway = cluster.connect(0)) {
       LocalCluster.Member node = cluster.members().getLast();
       assertThat(node.roles()).containsExactly("serving");
+      assertThat(cluster.output()).contains("queries to 127.0.0.1:" + node.sqlPort());
       String pin = writeAndHoldThroughAPause(cluster, gateway);
 
       cluster.kill(1);
