@@ -46,7 +46,8 @@ public final class ScratchCluster implements AutoCloseable {
    * @param servers how many of the nodes are coordinators and gateways as well as workers
    * @param bareGateways how many more are gateways alone, and so ask other nodes for every row
    */
-  public record Shape(int nodes, int servers, int bareGateways, int shards, int groupedFrom, boolean secure) {}
+  public record Shape(
+      int nodes, int servers, int bareGateways, int shards, int groupedFrom, boolean secure) {}
 
   private final Path folder;
   private final Shape shape;

@@ -71,7 +71,8 @@ class ChartTest {
   void queriesGoToServingNodesFromEightPodsOn() {
     assertThat(podsOf("shop-queries", "replicas=7")).containsExactly("7 of shop");
     assertThat(podsOf("shop-queries", "replicas=8")).containsExactly("2 of shop-serving");
-    assertThat(podsOf("shop-queries", "replicas=8,serving.replicas=0")).containsExactly("8 of shop");
+    assertThat(podsOf("shop-queries", "replicas=8,serving.replicas=0"))
+        .containsExactly("8 of shop");
     assertThat(podsOf("shop-queries", "serving.replicas=1")).containsExactly("1 of shop-serving");
     assertThat(podsOf("shop", "replicas=8")).containsExactly("8 of shop");
   }
@@ -175,7 +176,10 @@ class ChartTest {
     Files.writeString(
         hosts,
         IntStream.range(0, PODS)
-            .mapToObj(pod -> "%s %s.%s.sales.svc\n".formatted(addressOf(pod), nameOf(pod), setOf(pod).at("/spec/serviceName").asString()))
+            .mapToObj(pod ->
+                "%s %s.%s.sales.svc\n"
+                    .formatted(
+                        addressOf(pod), nameOf(pod), setOf(pod).at("/spec/serviceName").asString()))
             .collect(Collectors.joining("", "127.0.0.1 localhost\n", "")));
     for (int pod : pods) {
       Map<String, String> variables = variablesOf(pod);
