@@ -7,6 +7,7 @@ import io.tidemark.storage.shard.Size;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -116,7 +117,9 @@ final class Compactor {
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
     int written = 0;
-    for (StoredReplica replica : oldestFirst(all)) {
+    boolean hasTurns = logged - pacedUpTo >= step;
+    long allowed = allowance;
+    for (StoredReplica replica : oldestFirst(all, each -> hasTurns || isDue(each, false, allowed))) {
       boolean isItsTurn = logged - pacedUpTo >= step;
       if (isDue(replica, isItsTurn, allowance) && checkpointer.fits(replica)) {
         pacedUpTo += isItsTurn ? step : 0;
@@ -127,7 +130,7 @@ final class Compactor {
         }
       }
     }
-    for (StoredReplica replica : oldestFirst(all)) {
+    for (StoredReplica replica : oldestFirst(all, each -> each.state.isSpilled())) {
       if (replica.sifter.step(checkpointer)) {
         wake();
         return;
@@ -161,8 +164,9 @@ final class Compactor {
   }
 
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */
-  private static List<StoredReplica> oldestFirst(List<StoredReplica> all) {
+  private static List<StoredReplica> oldestFirst(List<StoredReplica> all, Predicate<StoredReplica> isWanted) {
     return all.stream()
+        .filter(isWanted)
         .map(replica -> new Turn(replica, replica.neededFrom))
         .sorted(Comparator.comparingLong(Turn::neededFrom))
         .map(Turn::replica)

@@ -18,12 +18,16 @@ final class LogAllowance {
   private static final double LEAST_SHARE_OF_LIVE = 0.4;
 
   /** While the disk has room, a replica is written no more often than this, however small it is. */
-  private static final long BURST_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long BURST_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** A load that has just begun is taken to go on, or its first seconds would see many rounds. */
   private static final int ONSETS_PER_BURST = 8;
 
-  private static final int LAGS_PER_BURST = 7;
+  private static final int LAGS_PER_BURST = 21;
+
+  /** The time between samples, of which an onset must span several. */
+  private static final long SAMPLE_NANOS = BURST_NANOS / ONSETS_PER_BURST / 16;
+
   private static final int FREE_BYTES_PER_BURST_BYTE = 4;
 
   private record Sample(long nanos, long loggedBytes) {}
@@ -32,9 +36,15 @@ final class LogAllowance {
   private final Clock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  LogAllowance(StoreLimits limits, Clock clock) {
+  private final long openedNanos;
+  private final long foundBytes;
+
+  /** Takes the size of the log that the store was opened with. */
+  LogAllowance(StoreLimits limits, Clock clock, long foundBytes) {
     this.limits = limits;
     this.clock = clock;
+    this.foundBytes = foundBytes;
+    openedNanos = clock.nanos();
   }
 
   long least() {
@@ -81,10 +91,14 @@ final class LogAllowance {
 
   private long recentBytes(long loggedBytes) {
     long now = clock.nanos();
-    samples.addLast(new Sample(now, loggedBytes));
+    if (samples.isEmpty() || now - samples.getLast().nanos() >= SAMPLE_NANOS) {
+      samples.addLast(new Sample(now, loggedBytes));
+    }
     while (now - samples.getFirst().nanos() > BURST_NANOS) {
       samples.removeFirst();
     }
-    return loggedBytes - samples.getFirst().loggedBytes();
+    // What a restart has found counts too, or every replica would be written while the node is cold.
+    double foundShare = Math.max(0, 1 - (double) (now - openedNanos) / BURST_NANOS);
+    return loggedBytes - samples.getFirst().loggedBytes() + (long) (foundShare * foundBytes);
   }
 }

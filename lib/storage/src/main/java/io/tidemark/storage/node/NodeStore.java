@@ -84,7 +84,7 @@ final class NodeStore implements Store {
             checkpointer,
             bulkLoop,
             () -> replicas,
-            new LogAllowance(limits, platform.clock()));
+            new LogAllowance(limits, platform.clock(), files.log.bytes()));
   }
 
   @Override
