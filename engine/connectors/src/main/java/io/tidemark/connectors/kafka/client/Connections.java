@@ -59,6 +59,15 @@ public final class Connections implements AutoCloseable {
 
   private static final long MEMORY_PAUSE_NANOS = 1_000_000;
 
+  /**
+   * A broker sends each partition's part of an answer by itself, and waking for one costs more than
+   * reading it. So after a poll that brought only a little of an answer, the rest gathers this long.
+   */
+  private static final long GATHERING_NANOS = 1_000_000;
+
+  /** Half of what the smallest socket holds, so that the pause never limits a backlog's rate. */
+  private static final int LITTLE_BYTES = 32 << 10;
+
   private record Network(Metrics metrics, Selector selector, NetworkClient client) {}
 
   private final Addresses addresses;
@@ -71,6 +80,7 @@ public final class Connections implements AutoCloseable {
   private volatile @Nullable Network network;
   private boolean failedToOpen;
   private boolean lacksMemory;
+  private boolean isTrickling;
   private int nextId;
 
   /** The size of an answer that this poll has refused, or 0. */
@@ -177,10 +187,14 @@ public final class Connections implements AutoCloseable {
     if (lacksMemory) {
       // A connection that waits for memory stays readable, so the selector would not sleep.
       LockSupport.parkNanos(MEMORY_PAUSE_NANOS);
+    } else if (isTrickling) {
+      LockSupport.parkNanos(Math.min(nanos, GATHERING_NANOS));
     }
     lacksMemory = false;
     try {
       client().poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
+      long bytes = awaited.stream().mapToLong(Connection::takeNewBytes).sum();
+      isTrickling = bytes > 0 && bytes < LITTLE_BYTES && selector().completedReceives().isEmpty();
     } catch (RuntimeException e) {
       failThoseOfLastPoll();
       throw e;
@@ -220,6 +234,9 @@ public final class Connections implements AutoCloseable {
 
     private int heardBytes;
     private int oversizedBytes;
+
+    /** How much of the answer that is coming the last poll had. */
+    private int polledBytes;
 
     /** Since when the broker has been refusing requests. */
     private OptionalLong doubtedMillis = OptionalLong.empty();
@@ -345,6 +362,7 @@ public final class Connections implements AutoCloseable {
       awaited.add(this);
       heardMillis = nowMillis() + millis;
       heardBytes = 0;
+      polledBytes = 0;
     }
 
     /**
@@ -373,12 +391,24 @@ public final class Connections implements AutoCloseable {
       }
     }
 
+    private @Nullable NetworkReceive unfinishedAnswer() {
+      KafkaChannel channel = selector().channel(node.idString());
+      return channel == null ? null : channel.currentReceive();
+    }
+
+    /** Returns how much of an unfinished answer has come since the last call. */
+    private int takeNewBytes() {
+      NetworkReceive answer = unfinishedAnswer();
+      int before = polledBytes;
+      polledBytes = answer == null ? 0 : answer.bytesRead();
+      return Math.max(0, polledBytes - before);
+    }
+
     private boolean isOver(long nowMillis) {
       if (isInFlight() && nowMillis < heardMillis) {
         return false;
       }
-      KafkaChannel channel = selector().channel(node.idString());
-      NetworkReceive answer = channel == null ? null : channel.currentReceive();
+      NetworkReceive answer = unfinishedAnswer();
       int bytes = answer == null ? 0 : answer.bytesRead();
       // One that has its memory must time out, since the others may be waiting for just that.
       boolean waitsForMemory =
