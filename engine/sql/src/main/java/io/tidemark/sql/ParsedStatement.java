@@ -29,9 +29,13 @@ public final class ParsedStatement {
   private final StatementContext tree;
   private final String script;
 
+  /** Every short query asks, and the tree would search its children. */
+  private final boolean isPersonal;
+
   private ParsedStatement(StatementContext tree, String script) {
     this.tree = tree;
     this.script = script;
+    isPersonal = tree.definition() != null || tree.showCreate() != null;
   }
 
   /**
@@ -55,7 +59,7 @@ public final class ParsedStatement {
 
   /** Returns whether what it is bound to depends on who runs it. */
   public boolean isPersonal() {
-    return isDefinition() || tree.showCreate() != null;
+    return isPersonal;
   }
 
   /** Returns a definition's first words, such as DROP TABLE. */

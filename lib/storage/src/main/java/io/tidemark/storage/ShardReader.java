@@ -66,6 +66,9 @@ public interface ShardReader {
    * Vectors that have once grown take any page, so this cuts one, and returns whether it had to.
    */
   private static boolean shorten(BytesVector keys, BytesVector values) {
+    if (Math.max(keys.used, values.used) <= PAGE_BYTES) {
+      return false;
+    }
     long keyBytes = 0;
     long valueBytes = 0;
     for (int row = 0; row < keys.size; row++) {

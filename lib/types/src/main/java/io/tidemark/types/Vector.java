@@ -128,14 +128,28 @@ public abstract sealed class Vector
   /** Appends copies of the rows {@code rows[0..count)} of a vector of the same class. */
   public final void gather(Vector source, int[] rows, int count) {
     reserve(size + count);
-    if (source.hasNulls) {
+    if (!source.hasNulls) {
+      gatherValues(source, rows, count);
+      size += count;
+    } else if (this instanceof LongVector || this instanceof DoubleVector) {
+      // What their NULLs hold is harmless to copy, and NULLs come at random.
+      gatherValues(source, rows, count);
+      gatherNulls(source.nulls, rows, count);
+      size += count;
+    } else {
       for (int i = 0; i < count; i++) {
         addFrom(source, rows[i]);
       }
-    } else {
-      gatherValues(source, rows, count);
-      size += count;
     }
+  }
+
+  private void gatherNulls(boolean[] from, int[] rows, int count) {
+    boolean any = false;
+    for (int i = 0; i < count; i++) {
+      nulls[size + i] = from[rows[i]];
+      any |= from[rows[i]];
+    }
+    hasNulls |= any;
   }
 
   /**

@@ -45,6 +45,7 @@ public final class JointLookup implements JointRun {
   private final BytesVector listed = new BytesVector();
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
+  private final BytesVector found = new BytesVector();
   private final BytesVector key = new BytesVector();
   private @Nullable KeyEncoder encoder;
   private int shardCount;
@@ -262,9 +263,7 @@ public final class JointLookup implements JointRun {
   /** Gets the keys' values. Those of a run that cannot have them all become NULL. */
   private void fetch(@Nullable ShardReader[] readers, List<? extends Member> members) {
     values.clear();
-    if (keys.size > 1) {
-      ScatteredReads.prefetch(readers, layout.table(), keys);
-    }
+    boolean[] isFound = ScatteredReads.get(readers, layout.table(), keys, found);
     for (int i = 0, place = 0; i < keys.size; i++) {
       place = i > 0 && owners[i] == owners[i - 1] ? place + 1 : 0;
       RemoteKeys remote = members.get(owners[i]).awaited();
@@ -272,7 +271,7 @@ public final class JointLookup implements JointRun {
       if (values.used > LIGHT_BYTES
           || !((remote != null && remote.has(place))
               ? remote.addTo(place, key, values)
-              : getInPlace(readers[i], i))) {
+              : getInPlace(readers[i], i, isFound[i]))) {
         rowCounts[owners[i]] = UNANSWERED;
         values.addNull();
       }
@@ -284,7 +283,11 @@ public final class JointLookup implements JointRun {
     }
   }
 
-  private boolean getInPlace(@Nullable ShardReader local, int index) {
+  private boolean getInPlace(@Nullable ShardReader local, int index, boolean isFound) {
+    if (isFound) {
+      values.addFrom(found, index);
+      return true;
+    }
     key.addFrom(keys, index);
     return local != null
         && KeyRead.tryInPlace(values, values, () -> local.get(layout.table(), key, values));

@@ -43,6 +43,11 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   /** The slots of more keys would have left the processor's cache by the time of the put. */
   private static final int MAX_CACHED_KEYS = 8192;
 
+  private static final byte[] NO_BYTES = {};
+
+  /** Points at the keys of the run that the thread applies. */
+  private static final ThreadLocal<BytesVector> KEYS_OF_THREAD = ThreadLocal.withInitial(BytesVector::new);
+
   private final Output delta = new Output();
   private final Residency residency;
 
@@ -167,10 +172,12 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       tables.all().forEach(Table::discardLeaderMemory);
     }
     Input in = Frame.DELTA.open(changes);
-    BytesVector keys = new BytesVector();
+    BytesVector ofThread = KEYS_OF_THREAD.get();
     while (in.hasMore()) {
       Table table = tables.findOrCreate(in.table());
-      in.pointAtStrings(keys, in.smallNumber());
+      int count = in.smallNumber();
+      BytesVector keys = count <= MAX_CACHED_KEYS ? ofThread : new BytesVector();
+      in.pointAtStrings(keys, count);
       if (table.isPartial) {
         residency.fetch(table, table.awaitsLoad ? keys : patchedKeys(in, keys));
       }
@@ -189,6 +196,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
             }
           });
     }
+    ofThread.data = NO_BYTES;
   }
 
   private void apply(Table table, Probes probes, int index, Input in) {

@@ -273,8 +273,14 @@ public final class Row {
 
   /** Appends a key or a value, given its address. */
   public static void add(long address, int length, BytesVector vector) {
+    set(address, length, vector, vector.size);
+    vector.size++;
+  }
+
+  /** Makes a key or a value one of a vector's rows. */
+  public static void set(long address, int length, BytesVector vector, int row) {
     vector.reserveBytes(length + NativeWords.LOAD_SLACK_BYTES);
     NativeWords.load(address, length, vector.data, vector.used);
-    vector.take(vector.size++, length);
+    vector.take(row, length);
   }
 }
