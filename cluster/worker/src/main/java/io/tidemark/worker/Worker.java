@@ -129,7 +129,7 @@ public final class Worker {
     ticker = new Ticker(control, platform.clock(), this::tick);
     transferLoop = platform.newBulkLoop("copy");
 
-    Supplier<Store> opener = Stores.opener(platform, settings.storeBytes());
+    Supplier<Store> opener = Stores.opener(platform, settings.storeBytes(), settings.lanes());
     keeper = new StoreKeeper(() -> load(opener), control, transferLoop, this::serve);
     utilisation = new Utilisation(platform.clock());
     uplink = new CoordinatorLink(platform, control, () -> settings.roster().get().coordinators());

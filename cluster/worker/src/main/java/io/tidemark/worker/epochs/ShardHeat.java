@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.Collections;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ final class ShardHeat {
 
   /** Returns each hot shard with its input as a multiple of the median shard's. */
   SortedMap<Integer, Integer> hotShards() {
+    if (Arrays.stream(bytes).allMatch(heat -> heat < HOT * LEAST_TYPICAL_BYTES)) {
+      return Collections.emptySortedMap();
+    }
     double typical =
         Math.max(
             LEAST_TYPICAL_BYTES,

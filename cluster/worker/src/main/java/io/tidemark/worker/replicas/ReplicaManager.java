@@ -1,5 +1,9 @@
 package io.tidemark.worker.replicas;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -44,7 +48,11 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private final boolean serving;
   private final long roomBytes;
   private final EarlyDeltas.Room earlyRoom;
-  private final SortedMap<Integer, ReplicaProgress> replicas = new TreeMap<>();
+
+  /** In the order of their shards. Several walks in each epoch would pay for a map's nodes. */
+  private final List<ReplicaProgress> replicas = new ArrayList<>();
+
+  private final @Nullable ReplicaProgress[] byShard;
 
   /** The syncs since the last commit, by the newest epoch that each had whole. */
   private final NavigableMap<Long, StoringTimes> storings = new TreeMap<>();
@@ -81,6 +89,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     this.context = context;
     this.placement = placement;
     this.transfers = transfers;
+    byShard = new ReplicaProgress[Math.max(placement.shards().size(), context.store().shards().length())];
     pace = new TransferPace(context.clock());
     applying = new ApplyQueue(context, this::applied);
     roomBytes =
@@ -103,12 +112,11 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   public void place(Placement next) {
     placement = next;
     for (int shard = 0; shard < next.shards().size(); shard++) {
-      if (!replicas.containsKey(shard) && isHolder(shard)) {
+      if (byShard[shard] == null && isHolder(shard)) {
         track(shard, context.store().create(shard));
       }
     }
     replicas
-        .values()
         .forEach(replica ->
             replica.inSync =
                 !serving && next.shards().get(replica.shard).inSync().contains(context.self()));
@@ -140,12 +148,12 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   /** Returns how many replicas have missed deltas. */
   public long behind() {
-    return replicas.values().stream().filter(replica -> replica.applied.epoch() < dueEpoch).count();
+    return replicas.stream().filter(replica -> replica.applied.epoch() < dueEpoch).count();
   }
 
   @Override
   public boolean standsAt(int shard, long epoch) {
-    ReplicaProgress replica = replicas.get(shard);
+    ReplicaProgress replica = byShard[shard];
     return replica != null && replica.isIdle() && replica.applied.epoch() == epoch;
   }
 
@@ -187,7 +195,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
     List<ReplicaProgress> touched = new ArrayList<>();
     for (Delta delta : deltas) {
-      ReplicaProgress replica = replicas.get(delta.shard());
+      ReplicaProgress replica = byShard[delta.shard()];
       if (replica != null && (unsyncedBytes < roomBytes || replica.inSync)) {
         replica.early.add(delta);
         touched.add(replica);
@@ -205,11 +213,11 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
       dueEpoch = nextDueEpoch;
       nextDueEpoch = committed.epoch();
       transfers.expire();
-      replicas.values().removeIf(this::removeIfObsolete);
+      replicas.removeIf(this::removeIfObsolete);
     }
     if (syncsRunning == 0
         && now - syncedNanos > ReplicaLimits.LATE_NANOS
-        && replicas.values().stream()
+        && replicas.stream()
             .anyMatch(
                 replica -> !replica.transferring && !replica.applied.equals(replica.durable))) {
       sync();
@@ -218,17 +226,21 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   }
 
   public List<ToCoordinator.Holding> durable() {
-    return holdings(replicas.values(), replica -> replica.shard, replica -> replica.durable);
+    return holdings(replicas, replica -> replica.shard, replica -> replica.durable);
   }
 
   /** Groups shards by their heads, leaving out those without one. */
   public static <T> List<ToCoordinator.Holding> holdings(
       Collection<T> replicas, ToIntFunction<T> shardOf, Function<T, @Nullable Stamp> headOf) {
     Map<Stamp, BitSet> byHead = new LinkedHashMap<>();
+    Stamp last = null;
+    BitSet shards = new BitSet();
     for (T replica : replicas) {
       Stamp head = headOf.apply(replica);
       if (head != null) {
-        byHead.computeIfAbsent(head, _ -> new BitSet()).set(shardOf.applyAsInt(replica));
+        shards = head.equals(last) ? shards : byHead.computeIfAbsent(head, _ -> new BitSet());
+        shards.set(shardOf.applyAsInt(replica));
+        last = head;
       }
     }
     return byHead.entrySet().stream()
@@ -238,19 +250,21 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   /** Returns the other nodes whose deltas for the next commit have not arrived. */
   public List<NodeId> awaitedLeaders() {
-    return replicas.values().stream()
-        .filter(replica -> replica.queued.epoch() <= committed.epoch() && replica.inSync)
-        .map(replica -> placement.shards().get(replica.shard).leader())
-        .filter(node -> !node.equals(context.self()))
-        .distinct()
-        .toList();
+    Set<NodeId> leaders = new LinkedHashSet<>();
+    for (ReplicaProgress replica : replicas) {
+      if (replica.queued.epoch() <= committed.epoch() && replica.inSync) {
+        leaders.add(placement.shards().get(replica.shard).leader());
+      }
+    }
+    leaders.remove(context.self());
+    return List.copyOf(leaders);
   }
 
   /** Says what this node has yet to do with the deltas of the next commit, if anything. */
   public @Nullable String owedStep() {
     long next = committed.epoch() + 1;
     String step = null;
-    for (ReplicaProgress replica : replicas.values()) {
+    for (ReplicaProgress replica : replicas) {
       if (replica.queued.epoch() >= next && replica.inSync) {
         if (replica.applied.epoch() < next) {
           return "applying deltas";
@@ -264,12 +278,13 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private ReplicaProgress track(int shard, Shard stored) {
     ReplicaProgress replica =
         new ReplicaProgress(shard, stored.head(), earlyRoom, context.clock().nanos());
-    replicas.put(shard, replica);
+    byShard[shard] = replica;
+    replicas.add(~Collections.binarySearch(replicas, replica, Comparator.comparingInt(each -> each.shard)), replica);
     return replica;
   }
 
   private ReplicaProgress replica(int shard) {
-    return requireNonNull(replicas.get(shard));
+    return requireNonNull(byShard[shard]);
   }
 
   private boolean isHolder(int shard) {
@@ -291,6 +306,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     if (obsolete) {
       replica.early.dropThrough(Long.MAX_VALUE);
       context.store().remove(replica.shard);
+      byShard[replica.shard] = null;
     }
     return obsolete;
   }
@@ -339,17 +355,17 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   }
 
   private void syncIfEpochIsWhole() {
-    long whole =
-        replicas.values().stream()
-            .filter(replica ->
-                replica.inSync
-                    || (!replica.transferring
-                        && replica.queued.epoch() >= committed.epoch()
-                        && isHolder(replica.shard)))
-            .mapToLong(replica -> replica.applied.epoch())
-            .min()
-            .orElse(syncedEpoch);
-    if (whole > syncedEpoch) {
+    long whole = Long.MAX_VALUE;
+    for (int i = replicas.size() - 1; i >= 0 && whole > syncedEpoch; i--) {
+      ReplicaProgress replica = replicas.get(i);
+      if (replica.inSync
+          || (!replica.transferring
+              && replica.queued.epoch() >= committed.epoch()
+              && isHolder(replica.shard))) {
+        whole = Math.min(whole, replica.applied.epoch());
+      }
+    }
+    if (whole > syncedEpoch && whole != Long.MAX_VALUE) {
       syncedEpoch = whole;
       sync();
     }
@@ -358,7 +374,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private void sync() {
     record Synced(ReplicaProgress replica, Stamp head, int attempts) {}
     List<Synced> heads =
-        replicas.values().stream()
+        replicas.stream()
             .filter(replica -> !replica.transferring)
             .map(replica -> new Synced(replica, replica.applied, replica.attempts))
             .toList();
@@ -396,7 +412,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
 
   private void fetchMissing(TransferPace.Need need) {
     long now = context.clock().nanos();
-    for (ReplicaProgress replica : replicas.values()) {
+    for (ReplicaProgress replica : replicas) {
       if (replica.applied.epoch() < dueEpoch
           && replica.isIdle()
           && now - replica.retryNanos >= 0

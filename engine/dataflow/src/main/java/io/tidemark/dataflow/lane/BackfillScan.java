@@ -43,6 +43,10 @@ record BackfillScan(
 
   /** Lets the views listen that have any of the rows. */
   void tuneIn(WiredRoutes activeRoutes) {
+    if (areAllLive()) {
+      activeRoutes.tuneIn(routes, _ -> true);
+      return;
+    }
     SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
     for (RelationId view : viewsIn(Phase.CONTINUING)) {
       lastLoaded(view).ifPresent(key -> unfinished.put(view, key));
@@ -121,6 +125,15 @@ record BackfillScan(
     BytesVector value = new BytesVector();
     state.get(progressOf(view), key, value);
     return value.isNull(0) ? Optional.empty() : Optional.of(value.bytes(0));
+  }
+
+  private boolean areAllLive() {
+    for (Route route : routes) {
+      if (epoch.backfill().phase(route.view(), shard) != Phase.LIVE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Set<RelationId> viewsIn(Phase phase) {

@@ -2,7 +2,6 @@ package io.tidemark.storage.node;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.storage.shard.Size;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,17 +16,13 @@ final class LogAllowance {
   /** The segments of a spilled replica grow and shrink, and this is what they always leave. */
   private static final double LEAST_SHARE_OF_LIVE = 0.4;
 
-  /** While the disk has room, a replica is written no more often than this, however small it is. */
-  private static final long BURST_NANOS = Duration.ofSeconds(60).toNanos();
-
   /** A load that has just begun is taken to go on, or its first seconds would see many rounds. */
   private static final int ONSETS_PER_BURST = 8;
 
-  private static final int LAGS_PER_BURST = 21;
+  /** The log outlasts its allowance by the time that the horizon and the compactor trail. */
+  private static final double LAG_NANOS = 3e9;
 
-  /** The time between samples, of which an onset must span several. */
-  private static final long SAMPLE_NANOS = BURST_NANOS / ONSETS_PER_BURST / 16;
-
+  private static final int SAMPLES_PER_BURST = 32 * ONSETS_PER_BURST;
   private static final int FREE_BYTES_PER_BURST_BYTE = 4;
 
   private record Sample(long nanos, long loggedBytes) {}
@@ -36,6 +31,7 @@ final class LogAllowance {
   private final Clock clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
+  private final long burstNanos;
   private final long openedNanos;
   private final long foundBytes;
 
@@ -44,6 +40,7 @@ final class LogAllowance {
     this.limits = limits;
     this.clock = clock;
     this.foundBytes = foundBytes;
+    burstNanos = limits.burst().toNanos();
     openedNanos = clock.nanos();
   }
 
@@ -53,8 +50,7 @@ final class LogAllowance {
 
   long bytes(List<StoredReplica> replicas, long loggedBytes, long freeDiskBytes, long logBytes) {
     long recent = recentBytes(loggedBytes);
-    // The log outlasts its allowance by the seconds that the horizon and the compactor trail.
-    long lag = 2 * least() + recent / LAGS_PER_BURST;
+    long lag = 2 * least() + (long) (recent * LAG_NANOS / burstNanos);
     long expected = Math.max(recent, (ONSETS_PER_BURST - 1) * latestBytes(loggedBytes));
     long burst =
         Math.min(
@@ -83,7 +79,7 @@ final class LogAllowance {
   }
 
   private long latestBytes(long loggedBytes) {
-    long since = samples.getLast().nanos() - BURST_NANOS / ONSETS_PER_BURST;
+    long since = samples.getLast().nanos() - burstNanos / ONSETS_PER_BURST;
     Sample first =
         samples.stream().filter(sample -> sample.nanos() - since >= 0).findFirst().orElseThrow();
     return loggedBytes - first.loggedBytes();
@@ -91,14 +87,14 @@ final class LogAllowance {
 
   private long recentBytes(long loggedBytes) {
     long now = clock.nanos();
-    if (samples.isEmpty() || now - samples.getLast().nanos() >= SAMPLE_NANOS) {
+    if (samples.isEmpty() || now - samples.getLast().nanos() >= burstNanos / SAMPLES_PER_BURST) {
       samples.addLast(new Sample(now, loggedBytes));
     }
-    while (now - samples.getFirst().nanos() > BURST_NANOS) {
+    while (now - samples.getFirst().nanos() > burstNanos) {
       samples.removeFirst();
     }
     // What a restart has found counts too, or every replica would be written while the node is cold.
-    double foundShare = Math.max(0, 1 - (double) (now - openedNanos) / BURST_NANOS);
+    double foundShare = Math.max(0, 1 - (double) (now - openedNanos) / burstNanos);
     return loggedBytes - samples.getFirst().loggedBytes() + (long) (foundShare * foundBytes);
   }
 }

@@ -19,12 +19,12 @@ public final class Stores {
    * @throws StorageFailure if the disk cannot be read or written
    */
   public static Store open(Platform platform, long memoryBudgetBytes) {
-    return opener(platform, memoryBudgetBytes).get();
+    return opener(platform, memoryBudgetBytes, 1).get();
   }
 
   /** Returns a way to {@link #open} the store each time that it has failed, without new threads. */
-  public static Supplier<Store> opener(Platform platform, long memoryBudgetBytes) {
-    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes));
+  public static Supplier<Store> opener(Platform platform, long memoryBudgetBytes, int lanes) {
+    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes, lanes));
   }
 
   /**
