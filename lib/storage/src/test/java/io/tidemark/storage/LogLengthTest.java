@@ -44,7 +44,8 @@ class LogLengthTest extends StoreStory {
     for (int i = 0; i < 2 * seconds; i++) {
       Stamp stamp = new Stamp(1, ++epoch);
       for (int shard = 0; shard < SHARDS; shard++) {
-        Rows.putAll(node.store.shard(shard), STOCK, KEYS, _ -> "%020d".formatted(random.nextLong()));
+        Rows.putAll(
+            node.store.shard(shard), STOCK, KEYS, _ -> "%020d".formatted(random.nextLong()));
         node.store.shard(shard).seal(stamp);
       }
       node.sync();

@@ -1,7 +1,7 @@
 package io.tidemark.worker.epochs;
 
-import java.util.Collections;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

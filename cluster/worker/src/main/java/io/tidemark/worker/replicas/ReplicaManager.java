@@ -1,9 +1,5 @@
 package io.tidemark.worker.replicas;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
@@ -23,10 +19,14 @@ import io.tidemark.worker.exchange.DataMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -89,7 +89,8 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     this.context = context;
     this.placement = placement;
     this.transfers = transfers;
-    byShard = new ReplicaProgress[Math.max(placement.shards().size(), context.store().shards().length())];
+    byShard =
+        new ReplicaProgress[Math.max(placement.shards().size(), context.store().shards().length())];
     pace = new TransferPace(context.clock());
     applying = new ApplyQueue(context, this::applied);
     roomBytes =
@@ -116,10 +117,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
         track(shard, context.store().create(shard));
       }
     }
-    replicas
-        .forEach(replica ->
-            replica.inSync =
-                !serving && next.shards().get(replica.shard).inSync().contains(context.self()));
+    replicas.forEach(replica ->
+        replica.inSync =
+            !serving && next.shards().get(replica.shard).inSync().contains(context.self()));
   }
 
   public void committed(ToWorker.Committed notice) {
@@ -279,7 +279,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     ReplicaProgress replica =
         new ReplicaProgress(shard, stored.head(), earlyRoom, context.clock().nanos());
     byShard[shard] = replica;
-    replicas.add(~Collections.binarySearch(replicas, replica, Comparator.comparingInt(each -> each.shard)), replica);
+    replicas.add(
+        ~Collections.binarySearch(replicas, replica, Comparator.comparingInt(each -> each.shard)),
+        replica);
     return replica;
   }
 

@@ -119,7 +119,8 @@ final class Compactor {
     int written = 0;
     boolean hasTurns = logged - pacedUpTo >= step;
     long allowed = allowance;
-    for (StoredReplica replica : oldestFirst(all, each -> hasTurns || isDue(each, false, allowed))) {
+    for (StoredReplica replica :
+        oldestFirst(all, each -> hasTurns || isDue(each, false, allowed))) {
       boolean isItsTurn = logged - pacedUpTo >= step;
       if (isDue(replica, isItsTurn, allowance) && checkpointer.fits(replica)) {
         pacedUpTo += isItsTurn ? step : 0;
@@ -164,7 +165,8 @@ final class Compactor {
   }
 
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */
-  private static List<StoredReplica> oldestFirst(List<StoredReplica> all, Predicate<StoredReplica> isWanted) {
+  private static List<StoredReplica> oldestFirst(
+      List<StoredReplica> all, Predicate<StoredReplica> isWanted) {
     return all.stream()
         .filter(isWanted)
         .map(replica -> new Turn(replica, replica.neededFrom))

@@ -93,7 +93,8 @@ final class LogAllowance {
     while (now - samples.getFirst().nanos() > burstNanos) {
       samples.removeFirst();
     }
-    // What a restart has found counts too, or every replica would be written while the node is cold.
+    // What a restart has found counts too, or every replica would be written while the node is
+    // cold.
     double foundShare = Math.max(0, 1 - (double) (now - openedNanos) / burstNanos);
     return loggedBytes - samples.getFirst().loggedBytes() + (long) (foundShare * foundBytes);
   }

@@ -32,6 +32,6 @@ public record StoreLimits(long memoryBytes, long minLogBytes, long burstLogBytes
         memoryBytes,
         Math.clamp(memoryBytes / 64, LEAST_LOG_BYTES, MAX_IDLE_LOG_BYTES),
         Math.min(memoryBytes / 2, MAX_BURST_LOG_BYTES),
- BURST_PER_LANE.multipliedBy(Math.min(lanes, MOST_LANES)));
+        BURST_PER_LANE.multipliedBy(Math.min(lanes, MOST_LANES)));
   }
 }

@@ -46,7 +46,8 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   private static final byte[] NO_BYTES = {};
 
   /** Points at the keys of the run that the thread applies. */
-  private static final ThreadLocal<BytesVector> KEYS_OF_THREAD = ThreadLocal.withInitial(BytesVector::new);
+  private static final ThreadLocal<BytesVector> KEYS_OF_THREAD =
+      ThreadLocal.withInitial(BytesVector::new);
 
   private final Output delta = new Output();
   private final Residency residency;

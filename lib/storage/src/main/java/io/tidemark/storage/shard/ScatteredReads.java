@@ -24,7 +24,8 @@ public final class ScatteredReads {
 
   /**
    * Gets those keys that need no wait and no disk, each from a reader of its own or from none, and
-   * returns which they are. It gives the vector a row for each key, of which the others mean nothing.
+   * returns which they are. It gives the vector a row for each key, of which the others mean
+   * nothing.
    */
   public static boolean[] get(
       @Nullable ShardReader[] readers, TableId table, BytesVector keys, BytesVector values) {

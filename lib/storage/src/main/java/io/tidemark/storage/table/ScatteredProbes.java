@@ -9,8 +9,8 @@ public final class ScatteredProbes {
   private ScatteredProbes() {}
 
   /**
-   * Returns each key's row or tombstone, or {@link Row#NONE}. The first {@code count} maps are of one
-   * table, go with the keys whose indexes are given, and must not change.
+   * Returns each key's row or tombstone, or {@link Row#NONE}. The first {@code count} maps are of
+   * one table, go with the keys whose indexes are given, and must not change.
    */
   public static long[] find(RowMap[] maps, BytesVector keys, int[] indexes, int count) {
     int[] hashes = new int[count];

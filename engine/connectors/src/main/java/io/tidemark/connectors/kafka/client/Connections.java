@@ -61,7 +61,8 @@ public final class Connections implements AutoCloseable {
 
   /**
    * A broker sends each partition's part of an answer by itself, and waking for one costs more than
-   * reading it. So after a poll that brought only a little of an answer, the rest gathers this long.
+   * reading it. So after a poll that brought only a little of an answer, the rest gathers this
+   * long.
    */
   private static final long GATHERING_NANOS = 1_000_000;
 
