@@ -1,5 +1,6 @@
 package io.tidemark.bench.archive;
 
+import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
@@ -100,6 +101,7 @@ public final class ArchiveCommand implements Callable<Integer> {
         System.out.println(Archives.describe(sql, testbed.brokers()));
         expire(testbed.brokers(), orders.partitions());
         Set<String> results = backfill(testbed, sql, count);
+        Folders.delete(testbed.dir().resolve(FILED), _ -> true);
         boolean isRight =
             results.size() == 1 && results.stream().allMatch(each -> each.startsWith(count + " "));
         System.out.println(

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.kafka.batch.StoredRun;
 import io.tidemark.connectors.parquet.ColumnCursor;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * that reads a topic reads an archive too, and cannot judge an event differently. It unpacks only
  * as far as it is read, while the page is in the reader's cache.
  */
-final class GroupRecords extends InputStream {
+final class GroupRecords extends InputStream implements StoredRun.Columns {
   /** The most that a record or a header takes besides its strings. */
   private static final int MOST_OTHER_BYTES = 36;
 
@@ -87,6 +88,46 @@ final class GroupRecords extends InputStream {
       at = putRecord(out, at, end);
     }
     return at == start && length > 0 ? -1 : at - start;
+  }
+
+  @Override
+  public void peek(StoredRun run, byte[] window, long from, long to, int most, int enoughBytes) {
+    run.size = 0;
+    if (group.hasHeaders() || spilled.hasRemaining() || rowsLeft == 0) {
+      return;
+    }
+    int count = offsets.countDefined(times.countDefined(values.countDefined(most)));
+    long first = offsets.numberAhead(0);
+    count = first < from ? 0 : Math.clamp(to - first, 0, count);
+    run.reserve(count);
+    run.firstOffset = first;
+    // A record of Kafka's never ends at its value, and decoders read whole words.
+    int room = window.length - MOST_OTHER_BYTES;
+    int end = 0;
+    int size = 0;
+    for (; size < count && end < enoughBytes; size++) {
+      long length = values.numberAhead(size);
+      if (length > room - end || offsets.numberAhead(size) != first + size) {
+        break;
+      }
+      run.valueStarts[size] = end;
+      end += (int) length;
+      run.valueEnds[size] = end;
+      run.times[size] = times.numberAhead(size);
+    }
+    run.size = size;
+    System.arraycopy(values.bytes, values.nextStart(), window, 0, end);
+  }
+
+  @Override
+  public void pass(int count) {
+    rowsLeft -= count;
+    offsets.pass(count);
+    times.pass(count);
+    values.pass(count);
+    for (int row = group.hasKeys() ? 0 : count; row < count; row++) {
+      var _ = keys.next();
+    }
   }
 
   private int unspill(byte[] out, int at, int end) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.records.ValueRun;
+import io.tidemark.connectors.kafka.batch.StoredRun;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
@@ -91,6 +93,11 @@ public final class Slicer {
   /** The first records of the slice, if the decoder takes them all at once. */
   private final RecordRun run = new RecordRun(record);
 
+  private final StoredRun storedRun = new StoredRun();
+
+  /** The one of those two that the slice has. */
+  private ValueRun taken = run;
+
   /** Where the last records after the run begin, each at its number modulo the length. */
   private final int[] lastStarts = new int[TailPrint.LEAST_RECORDS];
 
@@ -123,6 +130,7 @@ public final class Slicer {
     maxBytes = enoughBytes;
     count = 0;
     run.size = 0;
+    taken = run;
     bytes = 0;
     print.clear();
     oversizedBytes = 0;
@@ -143,8 +151,13 @@ public final class Slicer {
         }
         spareBuffers = null;
       }
-      record.begin(order.batch(), window, open.fill(window, 0));
-      end = cut(order, open, maxEvents);
+      if (takeStoredRun(order, open, maxEvents)) {
+        record.begin(order.batch(), window, 0);
+        end = open.remaining > 0 ? End.MORE : End.BATCH;
+      } else {
+        record.begin(order.batch(), window, open.fill(window, 0));
+        end = cut(order, open, maxEvents);
+      }
       if (end == End.WAIT && (oversizedBytes > 0 || record.bytes.length > WINDOW_BYTES)) {
         // The record is not kept while it waits, so its batch is unpacked again.
         record.bytes = window;
@@ -173,12 +186,12 @@ public final class Slicer {
         decoder.addUnread(partition, oversizedKey);
       }
     } else if (count > 0) {
-      if (run.size > 0) {
-        positions.addAll(partition, run);
-        ((RecordDecoder.OfRuns) decoder).addAll(partition, window, run, runWasCounted, sink);
+      if (taken.size > 0) {
+        positions.addAll(partition, taken);
+        ((RecordDecoder.OfRuns) decoder).addAll(partition, window, taken, runWasCounted, sink);
       }
       record.at = firstByte;
-      for (int i = run.size; i < count && record.next(); i++) {
+      for (int i = taken.size; i < count && record.next(); i++) {
         positions.add(partition, record.offset, record.timeMillis);
         Verdict verdict = sink.verdictOn(partition, record.offset);
         record.wasCounted = verdict == Verdict.ACCEPTED;
@@ -247,7 +260,11 @@ public final class Slicer {
   private boolean take(Order order, OpenBatch open, int maxEvents) throws UnreadableLog {
     int most = Math.min(maxEvents, open.remaining);
     if (decoder instanceof RecordDecoder.OfRuns && record.bytes.length == WINDOW_BYTES) {
-      takeRun(order, (int) Math.min(most, order.limit() - record.offset));
+      int partition = order.partition().index;
+      boolean isRejected = positions.verdictOn(partition, record.offset) == Verdict.REJECTED;
+      run.find(isRejected ? 0 : (int) Math.min(most, order.limit() - record.offset), maxBytes);
+      takeRun(partition, run);
+      record.at += bytes;
     }
     firstByte = record.at;
     int start = record.at;
@@ -285,34 +302,51 @@ public final class Slicer {
     return count > 0;
   }
 
-  /** Takes the first records, as far as they have one verdict and cannot stop the source. */
-  private void takeRun(Order order, int most) {
-    int partition = order.partition().index;
-    Verdict verdict = positions.verdictOn(partition, record.offset);
-    run.find(verdict == Verdict.REJECTED ? 0 : most, maxBytes);
-    int plain = ((RecordDecoder.OfRuns) decoder).countPlain(window, run);
-    int alike = 0;
+  /** Makes a slice of one run of an archive's records, if it can. A live reader needs their prints. */
+  private boolean takeStoredRun(Order order, OpenBatch open, int maxEvents) {
+    StoredRun.Columns columns = open.columns();
+    if (columns == null || !positions.isReplay() || !(decoder instanceof RecordDecoder.OfRuns)) {
+      return false;
+    }
+    int most = Math.min(maxEvents, open.remaining);
+    columns.peek(storedRun, window, order.position(), order.limit(), most, maxBytes);
+    takeRun(order.partition().index, storedRun);
+    columns.pass(count);
+    open.remaining -= count;
+    return count > 0;
+  }
+
+  /**
+   * Takes the first records of a run at the window's start, as far as they have one verdict and
+   * cannot stop the source.
+   */
+  private void takeRun(int partition, ValueRun found) {
+    taken = found;
+    long first = found.firstOffset;
+    Verdict verdict = positions.verdictOn(partition, first);
+    found.size = verdict == Verdict.REJECTED ? 0 : found.size;
+    int plain = ((RecordDecoder.OfRuns) decoder).countPlain(window, found);
+    int alike =
+        errors.named().isEmpty() && positions.hasAccepted(partition, first, first + plain)
+            ? plain
+            : 0;
     while (alike < plain
-        && positions.verdictOn(partition, run.firstOffset + alike) == verdict
-        && !errors.names(partition, run.firstOffset + alike)) {
+        && positions.verdictOn(partition, first + alike) == verdict
+        && !errors.names(partition, first + alike)) {
       alike++;
     }
-    run.size = alike;
-    if (probe != null
-        && !probe.clears(partition, window, record.at, run, verdict == Verdict.ACCEPTED)) {
-      alike = 0;
-      run.size = 0;
+    found.size = alike;
+    if (probe != null && !probe.clears(partition, window, 0, found, verdict == Verdict.ACCEPTED)) {
+      found.size = 0;
     }
     if (stopsAtErrors()) {
-      alike = trial.countReadable(partition, window, run);
-      run.size = alike;
+      found.size = trial.countReadable(partition, window, found);
     }
-    if (alike > 0) {
+    if (found.size > 0) {
       runWasCounted = verdict == Verdict.ACCEPTED;
-      count = alike;
-      bytes = run.recordEnds[alike - 1] - record.at;
-      lastOffset = run.firstOffset + alike - 1;
-      record.at += bytes;
+      count = found.size;
+      bytes = found.endOfHeaders(count - 1);
+      lastOffset = first + count - 1;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.parquet;
 
+import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +39,8 @@ public final class ColumnCursor {
   private byte[] repetitions = new byte[0];
   private byte[] definitions = new byte[0];
   private int entry;
-  private ValuesReader numbers = new DeltaBinaryPackingValuesReader();
+  private long[] numbers = new long[0];
+  private int value;
   private int nextStart;
 
   ColumnCursor(ColumnChunkMetaData chunk, ColumnDescriptor column, byte[] file, int start) {
@@ -57,11 +59,44 @@ public final class ColumnCursor {
     }
     int definition = definitions[entry++];
     if (definition == defined) {
-      number = numbers.readLong();
+      number = numbers[value++];
       start = nextStart;
       nextStart += (int) number;
     }
     return definition;
+  }
+
+  /** Returns how many of up to so many next entries lie in one page and are wholly defined. */
+  public int countDefined(int most) {
+    if (entry == definitions.length) {
+      readPage();
+    }
+    int count = Math.min(most, definitions.length - entry);
+    for (int i = numbers.length < definitions.length ? 0 : count; i < count; i++) {
+      if (definitions[entry + i] != defined) {
+        return i;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the number of one of those entries. */
+  public long numberAhead(int index) {
+    return numbers[value + index];
+  }
+
+  /** Returns where the first of their strings starts in {@link #bytes}. */
+  public int nextStart() {
+    return nextStart;
+  }
+
+  /** Moves past the first of them. */
+  public void pass(int count) {
+    for (int i = 0; i < count; i++) {
+      nextStart += (int) numbers[value + i];
+    }
+    entry += count;
+    value += count;
   }
 
   /** Returns whether the next entry belongs to the same row. No row lies in two pages. */
@@ -80,8 +115,8 @@ public final class ColumnCursor {
             "column %s has a page that cannot be read: %s".formatted(chunk.getPath(), header));
       }
       int size = header.getUncompressed_page_size();
-      if (size > bytes.length) {
-        bytes = new byte[size + size / 8];
+      if (size + ChunkPages.PADDING > bytes.length) {
+        bytes = new byte[size + size / 8 + ChunkPages.PADDING];
       }
       PageCompression.decompress(
           chunk.getCodec(),
@@ -91,8 +126,17 @@ public final class ColumnCursor {
       ByteBufferInputStream page = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, 0, size));
       repetitions = readLevels(page, column.getMaxRepetitionLevel(), data.getNum_values());
       definitions = readLevels(page, defined, data.getNum_values());
-      numbers = new DeltaBinaryPackingValuesReader();
-      numbers.initFromPage(data.getNum_values(), page);
+      int values = 0;
+      for (byte definition : definitions) {
+        values += definition == defined ? 1 : 0;
+      }
+      ValuesReader reader = new DeltaBinaryPackingValuesReader();
+      reader.initFromPage(data.getNum_values(), page);
+      numbers = new long[values];
+      for (int i = 0; i < values; i++) {
+        numbers[i] = reader.readLong();
+      }
+      value = 0;
       nextStart = size - page.available();
       entry = 0;
     } catch (IOException e) {
@@ -100,16 +144,22 @@ public final class ColumnCursor {
     }
   }
 
-  private static byte[] readLevels(ByteBufferInputStream page, int greatest, int count)
+  private byte[] readLevels(ByteBufferInputStream page, int greatest, int count)
       throws IOException {
     byte[] levels = new byte[count];
     if (greatest > 0) {
-      var decoder =
-          new RunLengthBitPackingHybridDecoder(
-              BytesUtils.getWidthFromMaxInt(greatest),
-              page.sliceStream(BytesUtils.readIntLittleEndian(page)));
-      for (int i = 0; i < count; i++) {
-        levels[i] = (byte) decoder.readInt();
+      int length = BytesUtils.readIntLittleEndian(page);
+      int from = (int) page.position();
+      page.skipFully(length);
+      var runs = new HybridRuns(bytes, from, from + length, BytesUtils.getWidthFromMaxInt(greatest));
+      if (runs.skipRunOf(greatest, count)) {
+        Arrays.fill(levels, (byte) greatest);
+      } else {
+        int[] wide = new int[count];
+        runs.read(wide, count);
+        for (int i = 0; i < count; i++) {
+          levels[i] = (byte) wide[i];
+        }
       }
     }
     return levels;

@@ -72,6 +72,11 @@ public final class RowPositions implements SourceReader.Sink {
   }
 
   @Override
+  public boolean hasAccepted(int partition, long from, long to) {
+    return requireNonNull(sink).hasAccepted(partition, from, to);
+  }
+
+  @Override
   public boolean isReplay() {
     return requireNonNull(sink).isReplay();
   }

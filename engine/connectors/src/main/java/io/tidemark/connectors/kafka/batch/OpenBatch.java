@@ -61,6 +61,11 @@ public final class OpenBatch implements AutoCloseable {
     return end + in.readNBytes(bytes, end, bytes.length - end);
   }
 
+  /** Returns null unless its next records are stored by column, and none has been unpacked. */
+  public StoredRun.@Nullable Columns columns() {
+    return unread.length == 0 && in instanceof StoredRun.Columns columns ? columns : null;
+  }
+
   /** Makes the next {@link #fill} begin with these bytes. */
   public void putBack(byte[] bytes, int from, int end) {
     unread = Arrays.copyOfRange(bytes, from, end);
