@@ -78,7 +78,7 @@ public record Allocation(
                 Math.max(now.events().trustedRowsIn(aim), worthwhileRows(now.events(), lost)),
                 now.elapsed().rowsIn(LONGEST_NANOS)),
             now.events().floor(isFarBehind ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS),
-            PlacementLimits.MOST_LANE_EVENTS);
+            mostRows(now.events()));
     long deadline = timings.overhead().toNanos() + (long) Math.max(AIM_NANOS, aim);
 
     // Replicas catch up in the last part of a commit's time, which the next epoch can overlap.
@@ -129,6 +129,12 @@ public record Allocation(
         now.isCatchingUp());
   }
 
+  /** Rows as cheap as those of Parquet files would leave a lane idle under the usual ceiling. */
+  private static int mostRows(Price price) {
+    int usual = PlacementLimits.MOST_LANE_EVENTS;
+    return Math.clamp(price.trustedRowsIn(AIM_NANOS / PARTS), usual, PARTS * usual);
+  }
+
   private static long rowsOf(Claim claim, double nanos, boolean yields) {
     if (!claim.isBuild()) {
       return Math.max(claim.price().rowsIn(nanos), worthwhileRows(claim.price(), 0));
@@ -140,7 +146,7 @@ public record Allocation(
         : Math.clamp(
             Math.max(claim.price().trustedRowsIn(nanos), worthwhileRows(claim.price(), 0)),
             claim.price().floor(least),
-            PlacementLimits.MOST_LANE_EVENTS);
+            mostRows(claim.price()));
   }
 
   /**

@@ -93,6 +93,7 @@ final class FileSurvey {
     wanted.addAll(rewritten.values());
     opened.keySet().retainAll(wanted);
     damaged.keySet().retainAll(retries ? Set.of() : wanted);
+    damaged.values().removeIf(failure -> !failure.isLoss());
     openAll(wanted, isOver);
     rewritten.forEach((i, object) -> {
       FoundFile now = opened.get(object);

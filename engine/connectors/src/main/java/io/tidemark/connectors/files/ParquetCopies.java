@@ -53,10 +53,6 @@ public record ParquetCopies(SourceType.Surroundings surroundings) implements Fil
       return calls.get();
     } catch (ObjectStoreFailure e) {
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, e.getMessage());
-    } catch (PagesTooLarge _) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "other files take the memory that this node has for them; try again later");
     }
   }
 }

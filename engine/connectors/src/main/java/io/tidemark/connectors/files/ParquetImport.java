@@ -1,5 +1,9 @@
 package io.tidemark.connectors.files;
 
+import io.tidemark.connectors.parquet.PagesTooLarge;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.json.ValueParser;
@@ -31,13 +35,14 @@ final class ParquetImport implements FileCopies.Input {
   private final List<Vector> defaults;
   private final RowShape shape;
   private final BitSet all = new BitSet();
-  private @Nullable Iterator<ObjectStore.Version> objects;
+  private @Nullable Queue<ObjectStore.Version> objects;
 
   // Of the file at hand.
   private @Nullable FileColumns file;
   private String url = "";
   private int groups;
-  private int nextGroup;
+  private int group;
+  private int rowsOfGroup;
   private long rowsRead;
   private @Nullable GroupRows rows;
   private ReadingRoom.Seat seat;
@@ -64,31 +69,45 @@ final class ParquetImport implements FileCopies.Input {
 
   @Override
   public @Nullable Batch next() {
-    return ParquetCopies.forClient(() -> advance() ? whole(requireNonNull(rows).next()) : null);
+    while (true) {
+      try {
+        return ParquetCopies.forClient(() -> advance() ? whole(requireNonNull(rows).next()) : null);
+      } catch (PagesTooLarge _) {
+        // It starts again at the same row, once other readers have left room.
+        rows = null;
+        seat.close();
+        Uninterruptibles.sleepUninterruptibly(ReadingRoom.PAUSE);
+      }
+    }
   }
 
   /** Goes on to a group that has rows left, and returns false if there is none. */
   private boolean advance() {
     if (objects == null) {
-      objects = folder.list().iterator();
-      if (!objects.hasNext()) {
+      objects = new ArrayDeque<>(folder.list());
+      if (objects.isEmpty()) {
         throw ObjectStoreFailure.loss("there is no .parquet file at " + folder.place());
       }
     }
     while (rows == null || !rows.hasNext()) {
+      if (rows != null) {
+        rows = null;
+        group++;
+        rowsOfGroup = 0;
+      }
       seat.close();
       seat = room.seat();
-      if (nextGroup < groups) {
-        rows = GroupRows.open(requireNonNull(file), nextGroup++, 0, all, false, seat);
-      } else if (objects.hasNext()) {
-        ParquetInput input = folder.open(objects.next(), seat);
-        file = new FileColumns(input, shape);
-        url = folder.place().urlOf(input.object().name());
-        groups = input.groupRows().length;
-        nextGroup = 0;
-        rowsRead = 0;
-      } else {
+      if (group < groups) {
+        rows = GroupRows.open(requireNonNull(file), group, rowsOfGroup, all, false, seat);
+      } else if (objects.isEmpty()) {
         return false;
+      } else {
+        ParquetInput input = folder.open(objects.element(), seat);
+        file = new FileColumns(input, shape);
+        url = folder.place().urlOf(objects.remove().name());
+        groups = input.groupRows().length;
+        group = 0;
+        rowsRead = 0;
       }
     }
     return true;
@@ -103,6 +122,7 @@ final class ParquetImport implements FileCopies.Input {
     }
     int size = decoded.size();
     rowsRead += size;
+    rowsOfGroup += size;
     Vector[] vectors = new Vector[columns.size()];
     for (int column = 0; column < vectors.length; column++) {
       int place = given.indexOf(column);

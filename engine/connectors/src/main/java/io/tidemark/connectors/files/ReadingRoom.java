@@ -16,6 +16,8 @@ import java.util.function.LongConsumer;
  * oldest, which may overdraw. Safe from any thread.
  */
 final class ReadingRoom {
+  static final Duration PAUSE = Duration.ofMillis(20);
+
   private final MemoryPool pool;
   private final long mostBytes;
   private final SequencedSet<Seat> seats = new LinkedHashSet<>();
@@ -46,7 +48,7 @@ final class ReadingRoom {
       try (Seat seat = seat()) {
         return work.apply(seat);
       } catch (PagesTooLarge _) {
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        Uninterruptibles.sleepUninterruptibly(PAUSE);
       }
     }
   }

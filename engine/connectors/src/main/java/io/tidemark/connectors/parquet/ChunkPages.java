@@ -1,5 +1,11 @@
 package io.tidemark.connectors.parquet;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.io.ByteStreams;
+import java.util.zip.CheckedInputStream;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import org.apache.parquet.format.Encoding;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -17,6 +23,7 @@ final class ChunkPages extends InputStream {
   static final int PADDING = Long.BYTES;
 
   private static final int WINDOW_BYTES = 1 << 20;
+  private static final int LARGE_PAGE_BYTES = 4 << 20;
 
   private final ParquetInput file;
   private final CompressionCodecName codec;
@@ -25,6 +32,8 @@ final class ChunkPages extends InputStream {
   private long position;
   private byte[] window = new byte[0];
   private long windowStart;
+  private @Nullable InputStream streamed;
+  private long streamEnd;
 
   /**
    * Makes the pages of a chunk, and fetches nothing yet.
@@ -42,6 +51,7 @@ final class ChunkPages extends InputStream {
 
   /** Reads the next header. Its page must then be unpacked or skipped. */
   PageHeader next() throws IOException {
+    endStream();
     PageHeader header = Util.readPageHeader(this);
     if (header.compressed_page_size < 0
         || header.uncompressed_page_size < 0
@@ -62,10 +72,7 @@ final class ChunkPages extends InputStream {
     if (header.isSetCrc()) {
       CRC32 sum = new CRC32();
       sum.update(window, start, length);
-      if ((int) sum.getValue() != header.crc) {
-        throw new IOException(
-            "the checksum of the page before byte %d is wrong".formatted(position + length));
-      }
+      check(sum, header, position + length);
     }
     int size = header.uncompressed_page_size;
     byte[] page = new byte[Math.addExact(size, PADDING)];
@@ -86,6 +93,61 @@ final class ChunkPages extends InputStream {
       dropWindow();
     }
     return page;
+  }
+
+  /**
+   * Returns whether a page is so large that it is better {@linkplain #stream streamed}. DuckDB puts
+   * up to 100 MB of a column into one.
+   */
+  boolean isStreamed(PageHeader header) {
+    return header.uncompressed_page_size > LARGE_PAGE_BYTES
+        && header.data_page_header != null
+        && header.data_page_header.encoding == Encoding.PLAIN
+        && PageCompression.canStream(codec);
+  }
+
+  /** Returns such a page's bytes, which are fetched as they are read, until the next header is. */
+  DataInputStream stream(PageHeader header) throws IOException {
+    long start = position;
+    int length = header.compressed_page_size;
+    if (header.isSetCrc()) {
+      // No row may be handed out before that, so the page is fetched twice.
+      CRC32 sum = new CRC32();
+      ByteStreams.exhaust(new CheckedInputStream(ByteStreams.limit(this, length), sum));
+      check(sum, header, position);
+      position = start;
+      dropWindow();
+    }
+    streamEnd = start + length;
+    streamed = PageCompression.stream(codec, ByteStreams.limit(this, length));
+    return new DataInputStream(new BufferedInputStream(streamed, 1 << 16));
+  }
+
+  private static void check(CRC32 sum, PageHeader header, long end) throws IOException {
+    if ((int) sum.getValue() != header.crc) {
+      throw new IOException("the checksum of the page before byte %d is wrong".formatted(end));
+    }
+  }
+
+  /** Frees what a decompressor holds outside the heap. Further pages can still be read. */
+  void endStream() throws IOException {
+    if (streamed != null) {
+      streamed.close();
+      streamed = null;
+      position = streamEnd;
+    }
+  }
+
+  @Override
+  public int read(byte[] into, int start, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    int at = fetch(1);
+    int count = Math.min(length, window.length - at);
+    System.arraycopy(window, at, into, start, count);
+    position += count;
+    return count;
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.tidemark.connectors.parquet;
 
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
@@ -21,6 +25,9 @@ final class LeafReader {
    * What the library keeps of each value of a page in the delta encodings, or a dictionary does.
    */
   private static final int BYTES_PER_VALUE = 9;
+
+  /** What a page takes that is streamed, with the parts of it that have been handed out. */
+  private static final int STREAM_BYTES = 4 << 20;
 
   /** A row for each entry of the block, as {@link PageValues} has them. */
   final Vector values;
@@ -51,6 +58,7 @@ final class LeafReader {
   private byte[] page = new byte[0];
   private int valuesStart;
   private int pageEntries;
+  private @Nullable DataInputStream stream;
 
   LeafReader(ColumnDescriptor column, long entries, ChunkPages pages, LongConsumer memory) {
     this.column = column;
@@ -142,6 +150,13 @@ final class LeafReader {
     DataPageHeaderV2 second = header.data_page_header_v2;
     encoding = second == null ? first.encoding : second.encoding;
     pageEntries = entriesOf(header);
+    pageValues = null;
+    pageEntriesLeft = pageEntries;
+    stream = pages.isStreamed(header) && column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BOOLEAN ? pages.stream(header) : null;
+    if (stream != null) {
+      openStream(first, stream);
+      return;
+    }
     long bytes =
         header.uncompressed_page_size
             + (encoding.name().startsWith("DELTA") ? 2L * BYTES_PER_VALUE * pageEntries : 0);
@@ -159,8 +174,59 @@ final class LeafReader {
         second == null
             ? levels(column.getMaxDefinitionLevel(), first.definition_level_encoding)
             : levels(column.getMaxDefinitionLevel(), second.definition_levels_byte_length);
+  }
+
+  /** Takes the levels, which come first, and leaves the values in the stream. */
+  private void openStream(DataPageHeader header, DataInputStream in) throws IOException {
+    memory.accept(STREAM_BYTES - pageBytes);
+    pageBytes = STREAM_BYTES;
+    page = new byte[ChunkPages.PADDING];
+    valuesStart = 0;
+    for (int greatest : new int[] {column.getMaxRepetitionLevel(), column.getMaxDefinitionLevel()}) {
+      valuesStart = greatest == 0 ? valuesStart : appendSized(in, valuesStart);
+    }
+    valuesStart = 0;
+    repetitionRuns = levels(column.getMaxRepetitionLevel(), header.repetition_level_encoding);
+    definitionRuns = levels(column.getMaxDefinitionLevel(), header.definition_level_encoding);
+  }
+
+  /** Appends a length and so many bytes to the page, and returns where they end. */
+  private int appendSized(DataInputStream in, int start) throws IOException {
+    int from = append(in, start, Integer.BYTES);
+    return append(in, from, (int) HybridRuns.INTS.get(page, start));
+  }
+
+  private int append(DataInputStream in, int start, int length) throws IOException {
+    int end = Math.addExact(start, length);
+    if (end > page.length - ChunkPages.PADDING) {
+      long capacity = end + end / 2L + ChunkPages.PADDING;
+      memory.accept(Math.max(0, 2 * capacity - pageBytes));
+      pageBytes = Math.max(pageBytes, 2 * capacity);
+      page = Arrays.copyOf(page, Math.toIntExact(capacity));
+    }
+    in.readFully(page, start, length);
+    return end;
+  }
+
+  /** Makes a small page of up to so many of the stream's next entries, and returns how many. */
+  private int takeFrom(DataInputStream in, int most) throws IOException {
+    int width = PageValues.widthOf(column);
+    // Rows that were handed out may still share the last one.
+    page = new byte[Math.min(page.length, STREAM_BYTES / 8)];
+    int end = 0;
+    int count = 0;
+    for (; count < most && end < STREAM_BYTES / 16; count++) {
+      if (definitionRuns != null) {
+        definitionRuns.read(scratch, 1);
+        definitions[count] = scratch[0];
+      }
+      if (definitions[count] == column.getMaxDefinitionLevel()) {
+        end = width == 0 ? appendSized(in, end) : append(in, end, width);
+      }
+    }
+    valuesStart = 0;
     pageValues = null;
-    pageEntriesLeft = pageEntries;
+    return count;
   }
 
   private @Nullable HybridRuns levels(int greatest, Encoding kind) throws IOException {
@@ -181,14 +247,18 @@ final class LeafReader {
         : new HybridRuns(page, start, valuesStart, BytesUtils.getWidthFromMaxInt(greatest));
   }
 
-  private void readBlock(int count) throws IOException {
+  private void readBlock(int most) throws IOException {
     int defined = column.getMaxDefinitionLevel();
+    int count = stream == null ? most : takeFrom(stream, most);
     if (repetitionRuns != null) {
       repetitionRuns.read(repetitions, count);
     }
     int present = count;
-    if (definitionRuns != null && (isNested || !definitionRuns.skipRunOf(defined, count))) {
-      definitionRuns.read(definitions, count);
+    if (definitionRuns != null
+        && (stream != null || isNested || !definitionRuns.skipRunOf(defined, count))) {
+      if (stream == null) {
+        definitionRuns.read(definitions, count);
+      }
       for (int i = 0; i < count; i++) {
         present -= definitions[i] == defined ? 0 : 1;
       }
@@ -207,6 +277,9 @@ final class LeafReader {
     at = 0;
     pageEntriesLeft -= count;
     entriesLeft -= count;
+    if (pageEntriesLeft == 0) {
+      pages.endStream();
+    }
   }
 
   /** Moves the values to their entries' rows. A null gets zero, or the empty string. */

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.parquet;
 
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.InputStream;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -78,6 +80,20 @@ public enum PageCompression {
     if (filled != size) {
       throw new IOException("a page does not have the size that its header states");
     }
+  }
+
+  static boolean canStream(CompressionCodecName codec) {
+    return codec != CompressionCodecName.LZ4 && codec != CompressionCodecName.LZ4_RAW;
+  }
+
+  /** Returns the unpacked bytes of a page in such a codec. */
+  static InputStream stream(CompressionCodecName codec, InputStream packed) throws IOException {
+    return switch (codec) {
+      case SNAPPY -> new SnappyFragments(packed);
+      case GZIP -> new GZIPInputStream(packed, 1 << 16);
+      case ZSTD -> new ZstdInputStream(packed);
+      default -> packed;
+    };
   }
 
   /** Hadoop, and so Spark, puts lengths before LZ4's blocks. Returns where the bytes end. */

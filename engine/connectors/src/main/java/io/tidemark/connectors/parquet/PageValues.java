@@ -101,6 +101,17 @@ final class PageValues {
     };
   }
 
+  /** Returns how many bytes a plain value takes, or 0 if that varies. */
+  static int widthOf(ColumnDescriptor column) {
+    return switch (column.getPrimitiveType().getPrimitiveTypeName()) {
+      case BOOLEAN, BINARY -> 0;
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
+      case INT96 -> INT96_BYTES;
+      case FIXED_LEN_BYTE_ARRAY -> column.getPrimitiveType().getTypeLength();
+    };
+  }
+
   /** Overwrites all rows of a vector with the next values. */
   void read(Vector into, int[] scratch) throws IOException {
     decoder.read(into, scratch);
@@ -155,10 +166,7 @@ final class PageValues {
         }
       }
       case FIXED_LEN_BYTE_ARRAY, INT96 -> {
-        int length =
-            type == PrimitiveTypeName.INT96
-                ? INT96_BYTES
-                : column.getPrimitiveType().getTypeLength();
+        int length = widthOf(column);
         slice((BytesVector) into, () -> length);
       }
     }

@@ -127,6 +127,38 @@ class ArchiveTest {
     assertThat(stateOf("sales", "state || ' ' || bytes")).isEqualTo("running " + bytes);
   }
 
+  /** Without headers, a backfill takes the values as they lie in the files, end to end. */
+  @Test
+  void valuesThatWouldCompleteEachOtherStayApart() throws Exception {
+    rig.createTopic("halves", 1);
+    run(sql, rig.source("halves", "id bigint", archiveOf("halves")));
+    String query = " AS SELECT count(*) || ' ' || sum(id) FROM halves";
+    run(sql, "CREATE MATERIALIZED VIEW halves_live" + query);
+    try (var producer = rig.producer(Map.of())) {
+      for (int id = 0; id < 60_000; id++) {
+        // So many runs of rejections that the source forgets them, and the backfill judges anew.
+        String value =
+            switch (id < 30_000 ? -1 : id % 100) {
+              case 1 -> "{\"id\": 1";
+              case 2 -> "2}";
+              case 3 -> "";
+              default -> "{\"id\": %d}".formatted(id);
+            };
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "halves",
+                    id % 3 == 0 ? null : ("" + id).getBytes(UTF_8),
+                    id == 59_950 ? null : value.getBytes(UTF_8)));
+      }
+    }
+    awaitArchived(sql, "halves", 60_000);
+    rig.expire("halves", 1);
+    run(sql, "CREATE MATERIALIZED VIEW halves_again" + query);
+
+    assertThat(run(sql, "TABLE halves_again")).startsWith("59099 ").isEqualTo(run(sql, "TABLE halves_live"));
+  }
+
   private static ProducerRecord<byte[], byte[]> order(int id) {
     Instant time =
         Instant.ofEpochMilli(ArchiveRig.FIRST_MILLIS + 1000L * (id % 100 == 77 ? -1000 : id));

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.operations;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
 import static io.tidemark.systemtests.operations.ParquetRig.source;
@@ -231,16 +233,43 @@ class FilesTest {
     return Files.write(file, bytes);
   }
 
-  @Test
-  void aGroupOfRowsLargerThanTheHeapIsReadInParts() throws Exception {
-    Path folder = dir.resolve("wide");
+  /** Each file is one group, whose columns have one page of 60 MB each. */
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd"})
+  void pagesThatTogetherExceedTheMemoryAreReadInParts(String codec) throws Exception {
+    Path folder = dir.resolve("wide_" + codec);
+    String columns = "a, b, c, d, e, f";
     write(
         folder.resolve("0.parquet"),
-        "SELECT range AS id, repeat((range % 3)::text, 20000) AS t FROM range(60000)",
-        ", STRING_DICTIONARY_PAGE_SIZE_LIMIT 1000000");
-    run(sql, source("wide", "t text", folder));
-    run(sql, "CREATE MATERIALIZED VIEW lengths AS SELECT sum(octet_length(t)) FROM wide");
-    assertThat(run(sql, "TABLE lengths")).isEqualTo("1200000000");
+        "SELECT id, %s FROM (SELECT range AS id, if(range %% 9 = 0, NULL, range || repeat('x', 112)) AS t FROM range(600000))"
+            .formatted(columns.replaceAll("\\w", "t AS $0")),
+        ", ROW_GROUP_SIZE 1000000, COMPRESSION " + codec);
+    run(sql, source("wide_" + codec, "id bigint, " + columns.replaceAll("\\w", "$0 text"), folder));
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW sums_%s AS SELECT count(*) || ' ' || sum(id) FROM wide_%1$s WHERE coalesce(starts_with(f, id || 'x'), id %% 9 = 0)"
+            .formatted(codec));
+    assertThat(run(sql, "TABLE sums_" + codec)).isEqualTo(totalsOf(600_000));
+  }
+
+  @Test
+  void aSourceAndItsViewCanBeMadeInOneTransaction() throws Exception {
+    Path folder = dir.resolve("together");
+    writeIds(folder.resolve("0.parquet"), 0, 100);
+    run(sql, "BEGIN; %s; %s; COMMIT".formatted(source("together", "id bigint", folder), totals("both_made", "together")));
+    assertThat(run(sql, "TABLE both_made")).isEqualTo(totalsOf(100));
+
+    // The statement is bound before the next file is found, and must not take that off the list.
+    try (Connection other = cluster.connect(0)) {
+      run(other, "BEGIN; ALTER SOURCE together ADD COLUMN note text");
+      writeIds(folder.resolve("2.parquet"), 100, 300);
+      run(sql, totals("finder", "together"));
+      writeIds(folder.resolve("1.parquet"), 300, 310);
+      run(other, "COMMIT");
+    }
+    run(sql, totals("after_all", "together"));
+    assertThat(run(sql, "TABLE after_all")).isEqualTo(totalsOf(310));
+    assertThat(run(sql, "TABLE both_made")).isEqualTo(totalsOf(310));
   }
 
   @Test
