@@ -1,12 +1,12 @@
 package io.tidemark.bench.archive;
 
-import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
 import io.tidemark.bench.backlog.Positive;
 import io.tidemark.bench.backlog.Topic;
 import io.tidemark.bench.backup.Archives;
+import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;

@@ -116,7 +116,8 @@ public final class SourceWatch implements AutoCloseable {
       begin(source);
       SourceMonitor.Listing listing = listing(source.id());
       if (listing != null) {
-        listing.follow(source, catalog.views().anyMatch(view -> view.reads().contains(source.id())));
+        listing.follow(
+            source, catalog.views().anyMatch(view -> view.reads().contains(source.id())));
       }
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);

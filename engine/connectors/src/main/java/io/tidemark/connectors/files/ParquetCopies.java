@@ -1,7 +1,6 @@
 package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.SourceType;
-import io.tidemark.connectors.parquet.PagesTooLarge;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.source.FileCopies;
 import io.tidemark.runtime.ObjectStoreFailure;

@@ -1,15 +1,13 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.connectors.parquet.PagesTooLarge;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
+import io.tidemark.connectors.parquet.PagesTooLarge;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.source.FileCopies;
@@ -19,9 +17,10 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
+import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.records.ValueRun;
-import io.tidemark.connectors.kafka.batch.StoredRun;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.connectors.kafka.batch.StoredRecords;
+import io.tidemark.connectors.kafka.batch.StoredRun;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
@@ -16,6 +15,7 @@ import io.tidemark.connectors.records.RowPositions;
 import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.connectors.records.TrialDecoder;
 import io.tidemark.connectors.records.ValueProbe;
+import io.tidemark.connectors.records.ValueRun;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.RejectedOffsets.Verdict;
@@ -302,7 +302,9 @@ public final class Slicer {
     return count > 0;
   }
 
-  /** Makes a slice of one run of an archive's records, if it can. A live reader needs their prints. */
+  /**
+   * Makes a slice of one run of an archive's records, if it can. A live reader needs their prints.
+   */
   private boolean takeStoredRun(Order order, OpenBatch open, int maxEvents) {
     StoredRun.Columns columns = open.columns();
     if (columns == null || !positions.isReplay() || !(decoder instanceof RecordDecoder.OfRuns)) {

@@ -1,21 +1,21 @@
 package io.tidemark.connectors.parquet;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.io.ByteStreams;
-import java.util.zip.CheckedInputStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import org.apache.parquet.format.Encoding;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.jspecify.annotations.Nullable;
 
 /** The pages of one column of one group. It fetches a window of them at a time. */
 final class ChunkPages extends InputStream {

@@ -1,16 +1,15 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
@@ -151,7 +150,8 @@ public final class ColumnCursor {
       int length = BytesUtils.readIntLittleEndian(page);
       int from = (int) page.position();
       page.skipFully(length);
-      var runs = new HybridRuns(bytes, from, from + length, BytesUtils.getWidthFromMaxInt(greatest));
+      var runs =
+          new HybridRuns(bytes, from, from + length, BytesUtils.getWidthFromMaxInt(greatest));
       if (runs.skipRunOf(greatest, count)) {
         Arrays.fill(levels, (byte) greatest);
       } else {

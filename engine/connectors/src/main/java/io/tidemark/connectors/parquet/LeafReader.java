@@ -1,13 +1,11 @@
 package io.tidemark.connectors.parquet;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -15,6 +13,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one stored column of one group, a block of entries at a time. No block spans two pages. */
@@ -152,7 +151,11 @@ final class LeafReader {
     pageEntries = entriesOf(header);
     pageValues = null;
     pageEntriesLeft = pageEntries;
-    stream = pages.isStreamed(header) && column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BOOLEAN ? pages.stream(header) : null;
+    stream =
+        pages.isStreamed(header)
+                && column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BOOLEAN
+            ? pages.stream(header)
+            : null;
     if (stream != null) {
       openStream(first, stream);
       return;
@@ -182,7 +185,8 @@ final class LeafReader {
     pageBytes = STREAM_BYTES;
     page = new byte[ChunkPages.PADDING];
     valuesStart = 0;
-    for (int greatest : new int[] {column.getMaxRepetitionLevel(), column.getMaxDefinitionLevel()}) {
+    for (int greatest :
+        new int[] {column.getMaxRepetitionLevel(), column.getMaxDefinitionLevel()}) {
       valuesStart = greatest == 0 ? valuesStart : appendSized(in, valuesStart);
     }
     valuesStart = 0;

@@ -1,10 +1,10 @@
 package io.tidemark.connectors.parquet;
 
-import com.github.luben.zstd.ZstdInputStream;
-import java.io.InputStream;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;

@@ -1,11 +1,10 @@
 package io.tidemark.connectors.parquet;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
-import org.xerial.snappy.Snappy;
-import java.io.DataInputStream;
+import java.nio.ByteBuffer;
 import org.apache.parquet.bytes.BytesUtils;
+import org.xerial.snappy.Snappy;
 
 /**
  * Unpacks one long block of Snappy as a stream, which its library cannot. Its compressor packs each

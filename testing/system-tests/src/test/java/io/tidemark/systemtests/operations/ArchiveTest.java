@@ -156,7 +156,9 @@ class ArchiveTest {
     rig.expire("halves", 1);
     run(sql, "CREATE MATERIALIZED VIEW halves_again" + query);
 
-    assertThat(run(sql, "TABLE halves_again")).startsWith("59099 ").isEqualTo(run(sql, "TABLE halves_live"));
+    assertThat(run(sql, "TABLE halves_again"))
+        .startsWith("59099 ")
+        .isEqualTo(run(sql, "TABLE halves_live"));
   }
 
   private static ProducerRecord<byte[], byte[]> order(int id) {

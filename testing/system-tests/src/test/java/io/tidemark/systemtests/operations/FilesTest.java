@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
 import static io.tidemark.systemtests.operations.ParquetRig.source;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parquet files in folders, as sources and with COPY, on one node. */
 @Timeout(600)
@@ -256,7 +256,10 @@ class FilesTest {
   void aSourceAndItsViewCanBeMadeInOneTransaction() throws Exception {
     Path folder = dir.resolve("together");
     writeIds(folder.resolve("0.parquet"), 0, 100);
-    run(sql, "BEGIN; %s; %s; COMMIT".formatted(source("together", "id bigint", folder), totals("both_made", "together")));
+    run(
+        sql,
+        "BEGIN; %s; %s; COMMIT"
+            .formatted(source("together", "id bigint", folder), totals("both_made", "together")));
     assertThat(run(sql, "TABLE both_made")).isEqualTo(totalsOf(100));
 
     // The statement is bound before the next file is found, and must not take that off the list.

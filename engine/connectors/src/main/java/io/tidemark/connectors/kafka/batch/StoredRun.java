@@ -1,7 +1,8 @@
 package io.tidemark.connectors.kafka.batch;
 
-import java.nio.ByteBuffer;
 import io.tidemark.connectors.records.ValueRun;
+import java.nio.ByteBuffer;
+
 /**
  * A run of records that are stored by column. Their values lie end to end, so one copy brings them
  * into a lane's window, and nobody spells them as Kafka's records only to parse those again.
