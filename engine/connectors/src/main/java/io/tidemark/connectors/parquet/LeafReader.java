@@ -1,5 +1,6 @@
 package io.tidemark.connectors.parquet;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
@@ -127,12 +128,12 @@ final class LeafReader {
 
   private static int entriesOf(PageHeader header) {
     return header.data_page_header_v2 == null
-        ? header.data_page_header.num_values
+        ? requireNonNull(header.data_page_header).num_values
         : header.data_page_header_v2.num_values;
   }
 
   private void readDictionary(PageHeader header) throws IOException {
-    int count = header.dictionary_page_header.num_values;
+    int count = requireNonNull(header.dictionary_page_header).num_values;
     if (count < 0 || count > (long) Byte.SIZE * header.uncompressed_page_size) {
       throw new IOException("a dictionary's header is damaged");
     }
@@ -145,21 +146,30 @@ final class LeafReader {
   }
 
   private void open(PageHeader header) throws IOException {
-    DataPageHeader first = header.data_page_header;
-    DataPageHeaderV2 second = header.data_page_header_v2;
-    encoding = second == null ? first.encoding : second.encoding;
     pageEntries = entriesOf(header);
-    pageValues = null;
     pageEntriesLeft = pageEntries;
-    stream =
-        pages.isStreamed(header)
-                && column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BOOLEAN
-            ? pages.stream(header)
-            : null;
-    if (stream != null) {
-      openStream(first, stream);
+    pageValues = null;
+    stream = null;
+    DataPageHeaderV2 second = header.data_page_header_v2;
+    if (second != null) {
+      unpack(header, requireNonNull(second.encoding));
+      repetitionRuns = levels(column.getMaxRepetitionLevel(), second.repetition_levels_byte_length);
+      definitionRuns = levels(column.getMaxDefinitionLevel(), second.definition_levels_byte_length);
       return;
     }
+    DataPageHeader first = requireNonNull(header.data_page_header);
+    if (pages.isStreamed(header)
+        && column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BOOLEAN) {
+      openStream(pages.stream(header));
+    } else {
+      unpack(header, requireNonNull(first.encoding));
+    }
+    repetitionRuns = levels(column.getMaxRepetitionLevel(), first.repetition_level_encoding);
+    definitionRuns = levels(column.getMaxDefinitionLevel(), first.definition_level_encoding);
+  }
+
+  private void unpack(PageHeader header, Encoding ofValues) throws IOException {
+    encoding = ofValues;
     long bytes =
         header.uncompressed_page_size
             + (encoding.name().startsWith("DELTA") ? 2L * BYTES_PER_VALUE * pageEntries : 0);
@@ -169,18 +179,12 @@ final class LeafReader {
     memory.accept(-pageBytes);
     pageBytes = bytes;
     valuesStart = 0;
-    repetitionRuns =
-        second == null
-            ? levels(column.getMaxRepetitionLevel(), first.repetition_level_encoding)
-            : levels(column.getMaxRepetitionLevel(), second.repetition_levels_byte_length);
-    definitionRuns =
-        second == null
-            ? levels(column.getMaxDefinitionLevel(), first.definition_level_encoding)
-            : levels(column.getMaxDefinitionLevel(), second.definition_levels_byte_length);
   }
 
   /** Takes the levels, which come first, and leaves the values in the stream. */
-  private void openStream(DataPageHeader header, DataInputStream in) throws IOException {
+  private void openStream(DataInputStream in) throws IOException {
+    stream = in;
+    encoding = Encoding.PLAIN;
     memory.accept(STREAM_BYTES - pageBytes);
     pageBytes = STREAM_BYTES;
     page = new byte[ChunkPages.PADDING];
@@ -190,8 +194,6 @@ final class LeafReader {
       valuesStart = greatest == 0 ? valuesStart : appendSized(in, valuesStart);
     }
     valuesStart = 0;
-    repetitionRuns = levels(column.getMaxRepetitionLevel(), header.repetition_level_encoding);
-    definitionRuns = levels(column.getMaxDefinitionLevel(), header.definition_level_encoding);
   }
 
   /** Appends a length and so many bytes to the page, and returns where they end. */
@@ -233,7 +235,7 @@ final class LeafReader {
     return count;
   }
 
-  private @Nullable HybridRuns levels(int greatest, Encoding kind) throws IOException {
+  private @Nullable HybridRuns levels(int greatest, @Nullable Encoding kind) throws IOException {
     if (greatest == 0) {
       return null;
     } else if (kind != Encoding.RLE) {

@@ -46,6 +46,7 @@ public enum PageCompression {
   }
 
   /** Fills the rest of the second buffer, and fails unless the first has just so much. */
+  @SuppressWarnings("ByteBufferBackingArray") // Both wrap whole arrays.
   static void decompress(CompressionCodecName codec, ByteBuffer packed, ByteBuffer plain)
       throws IOException {
     byte[] from = packed.array();
@@ -74,7 +75,7 @@ public enum PageCompression {
               LZ4Factory.fastestInstance()
                   .safeDecompressor()
                   .decompress(from, start, length, to, at, size);
-          case LZ4 -> unframe(packed, plain) - at;
+          case LZ4 -> unframe(from, packed, to, at, at + size) - at;
           default -> throw new IOException("it is compressed with " + codec);
         };
     if (filled != size) {
@@ -97,16 +98,16 @@ public enum PageCompression {
   }
 
   /** Hadoop, and so Spark, puts lengths before LZ4's blocks. Returns where the bytes end. */
-  private static int unframe(ByteBuffer packed, ByteBuffer plain) {
-    int at = plain.position();
+  private static int unframe(byte[] from, ByteBuffer packed, byte[] to, int start, int limit) {
+    int at = start;
     while (packed.hasRemaining()) {
-      int end = Math.min(plain.limit(), at + packed.getInt());
+      int end = Math.min(limit, at + packed.getInt());
       while (at < end) {
         int length = packed.getInt();
         at +=
             LZ4Factory.fastestInstance()
                 .safeDecompressor()
-                .decompress(packed.array(), packed.position(), length, plain.array(), at, end - at);
+                .decompress(from, packed.position(), length, to, at, end - at);
         packed.position(packed.position() + length);
       }
     }
