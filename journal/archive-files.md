@@ -21,7 +21,7 @@ Apache's `parquet-hadoop` writes the footer, the page headers and the indexes, a
 
 The first guess was that repacking off the lanes would be free while cores were spare. It wrote 137 bytes an event to fresh memory and read them back cold, and the buffers held a sixth as many events. Now a batch is only a header, with a stream that turns columns into Kafka's records straight in the lane's window.
 
-**The target is missed by 4 to 28%.** What is left is that turning, about 55 ns an event, which Kafka's batches do not need. Decoders could take a page's values as they lie, but that would be a second path through the code that judges events. Kafka's figure leaves out the broker's own CPU time.
+**That missed the target by 4 to 28%,** until [the values were taken as they lie](#values-as-they-lie). What is left is that turning, about 55 ns an event, which Kafka's batches do not need. Decoders could take a page's values as they lie, but that would be a second path through the code that judges events. Kafka's figure leaves out the broker's own CPU time.
 
 ## The codec
 
@@ -66,6 +66,19 @@ These were tried on one thread, with 300,000 orders in memory. Each figure is th
 | LZ4's acceleration 3 | 306 to 322 | 76 | 43.2 |
 
 None gains enough to keep. Both targets need a larger step: not packing again what Kafka has packed, which Parquet forbids, or decoders that take a page's values as they lie.
+
+## Values as they lie
+
+A later profile had the lanes at 66 ns an event for the archive, against 37 for unpacking Kafka's batches, and 30 more for fetching those. The values of a page lie end to end. So one copy now brings a run of them into the lane's window, and their lengths give the `ValueRun` that the decoders already take. The code that judges a run is shared. Records with headers, and all of a group after one that is not plain, still go the long way.
+
+| `bench archive --nodes 1` | Archive against Kafka: seconds | CPU seconds |
+| --- | --- | --- |
+| Before, 12 million orders, nine warm rounds | -15 to +54% | -9 to +51% |
+| After, 30 million, four rounds | -17, -16, -13 and +4% | -6, -14, -7 and +6% |
+
+The same change spares both a verdict for each record, which was 6% of the lanes' time.
+
+Kafka's LZ4 blocks cannot become pages, since records' headers lie between the values. Rewriting their sequences without those, or a compressor that knows the previous record, would save at most 80 of the writer's 360 ns by estimate, and the second would be larger than Kafka. Neither was built.
 
 ## Damage
 
