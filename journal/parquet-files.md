@@ -32,7 +32,7 @@ A row counts for all views or for none, so a value that does not fit must reject
 
 ## Decoding
 
-The library parses footers and headers, and decodes the delta and split encodings. Plain values, dictionaries and levels have loops of their own, since its readers give a value a call, which cost the archive [twice the time](archive-files.md#reading). Strings are slices of their page until a lane copies them. Nested values become JSON, so they follow the rules of JSON's fields, and are many times slower than flat ones.
+The library parses footers and headers, and decodes the delta and split encodings. Plain values, dictionaries and levels have loops of their own, since its readers give a value a call, which [the archive](archive-files.md#reading) had to give up too. Strings are slices of their page until a lane copies them. Nested values become JSON, so they follow the rules of JSON's fields, and are many times slower than flat ones.
 
 Threads that may block decode a few slices ahead of the lanes, so the epochs' budgets pace them too.
 
