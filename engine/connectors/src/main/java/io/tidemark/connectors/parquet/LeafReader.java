@@ -1,6 +1,7 @@
 package io.tidemark.connectors.parquet;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
