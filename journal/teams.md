@@ -64,3 +64,14 @@ I had guessed that the check would cost 50 ns, and the second row said otherwise
 | With a grant, one of 1,000 | 13,700 to 14,500 | 890 to 920 | 38 to 48 |
 
 `LastVerdict` keeps one verdict for each event loop. Where users or texts alternate it misses, and a query then pays up to the middle column. That is more than before only while a cluster has under about 50 users, since the old code searched the list of users, and the new one has an index.
+
+So `Verdicts` took its place, which keeps the verdicts of all users and plans until the catalog changes. One node on two CPUs was asked three texts by 16 connections. These are its CPU times per query, in µs:
+
+| Users | Run | 0.5.0 | With `Verdicts` |
+| --- | --- | --- | --- |
+| Eight, with grants | In turn | 11.2, 12.4, 14.1, 12.7, 16.8 | 12.5, 11.3, 16.3, 13.0, 16.1 |
+| `tidemark` | In turn | 10.4, 11.5, 12.0, 14.8, 14.8 | 10.5, 13.6, 14.9, 16.3, 15.4 |
+| Eight, with grants | At once | 10.1, 13.6, 12.6, 13.3, 12.9, 10.4 | 9.8, 12.5, 13.5, 13.2, 13.2, 9.9 |
+| `tidemark` | At once | 14.1, 12.7, 10.8, 12.0, 11.0, 12.7 | 13.0, 13.3, 11.3, 12.4, 10.7, 12.7 |
+
+In turn, the new code looked up to 1.5 µs worse, but it always ran second while the machine's load rose. Run at once on the same CPUs, so that both meet the same noise, the means are 12.1 against 12.0, and 12.2 against 12.2. The gain of `Verdicts` alone was not timed.

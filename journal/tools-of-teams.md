@@ -10,7 +10,7 @@ Its 60 queries were taken from a PostgreSQL's log. None is recognised by its tex
 | It would dump the system tables as a user's. | They form a built-in extension. Naming their schema `pg_…` would have broken every query of them. |
 | It fails on an owner that `pg_roles` lacks. | A user sees the owners of what it sees. `pg_get_userbyid` already named them. |
 | It reads views under an empty path. | `CurrentText` writes a stored text for any path, with renames, and without columns that came later. `SHOW CREATE` shares it. |
-| It orders refreshes with `WITH RECURSIVE`. | The steps are written out, as many as the longest chain of views. The plan's limits bound that chain. |
+| It orders refreshes with `WITH RECURSIVE`. | The steps are written out, as many as the longest chain of views. The limit of 1,000 tables in a statement bounds that chain at 18. |
 | A view may select columns by a grouped key. | Any view with `GROUP` in its text depends on its tables' keys. Too many dependencies only move it later in the dump. |
 | Strictness is only in a function's text. | The dumped body is a `CASE` that does the same. |
 

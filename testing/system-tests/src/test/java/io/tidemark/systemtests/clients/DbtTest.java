@@ -31,9 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The real dbt builds Marrowgate's views as a team's user, and changes them while orders come. */
 class DbtTest {
-  private static final String ORDER =
-      "{\"order_id\": %d, \"seller_id\": %d, \"item_id\": 1, \"buyer_id\": 1, \"kind\": \"placed\","
-          + " \"quantity\": 1, \"unit_price\": 2, \"country\": \"de\", \"ts\": \"2026-01-01T00:00:00Z\"}";
   private static final String TOTALS = "SELECT sum(orders), sum(revenue) FROM shop.seller_revenue";
   private static final String IDS = "SELECT relname, oid FROM pg_class ORDER BY 1";
 
@@ -131,7 +128,7 @@ class DbtTest {
         List<Future<?>> batch = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
           batch.add(
-              producer.send(new ProducerRecord<>("orders", ORDER.formatted(sent.get() + i, i))));
+              producer.send(new ProducerRecord<>("orders", order(sent.get() + i, i))));
         }
         for (Future<?> each : batch) {
           each.get();
@@ -140,6 +137,13 @@ class DbtTest {
       }
     }
     return true;
+  }
+
+  private static String order(long id, int seller) {
+    return """
+        {"order_id": %d, "seller_id": %d, "item_id": 1, "buyer_id": 1, "kind": "placed", "quantity": 1,
+         "unit_price": 2, "country": "de", "ts": "2026-01-01T00:00:00Z"}
+        """.formatted(id, seller);
   }
 
   /** Returns each revenue per order in turn. No read may fail, count less, or mix two versions. */
