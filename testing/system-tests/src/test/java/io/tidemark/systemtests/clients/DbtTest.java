@@ -127,8 +127,7 @@ class DbtTest {
       while (!done.get()) {
         List<Future<?>> batch = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
-          batch.add(
-              producer.send(new ProducerRecord<>("orders", order(sent.get() + i, i))));
+          batch.add(producer.send(new ProducerRecord<>("orders", order(sent.get() + i, i))));
         }
         for (Future<?> each : batch) {
           each.get();
@@ -141,9 +140,10 @@ class DbtTest {
 
   private static String order(long id, int seller) {
     return """
-        {"order_id": %d, "seller_id": %d, "item_id": 1, "buyer_id": 1, "kind": "placed", "quantity": 1,
-         "unit_price": 2, "country": "de", "ts": "2026-01-01T00:00:00Z"}
-        """.formatted(id, seller);
+    {"order_id": %d, "seller_id": %d, "item_id": 1, "buyer_id": 1, "kind": "placed", "quantity": 1,
+     "unit_price": 2, "country": "de", "ts": "2026-01-01T00:00:00Z"}
+    """
+        .formatted(id, seller);
   }
 
   /** Returns each revenue per order in turn. No read may fail, count less, or mix two versions. */
