@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "postgres",
     description =
         "Copies a PostgreSQL table and then follows backlogs of small and large transactions, in turn"
-            + " with PostgreSQL's own subscription and with a client that discards the stream."
+            + " with PostgreSQL's own subscription and with decoding alone."
             + " Then measures freshness under a steady load.",
     footer = "Exits with 1 if an answer was wrong.",
     sortOptions = false)
@@ -197,7 +197,7 @@ public final class PostgresCommand implements Callable<Integer> {
               });
       System.out.printf(
           Locale.ROOT,
-          "Transactions of %,d: slot %,.0f, subscription %,.0f, %s%n",
+          "Transactions of %,d: decoding %,.0f, subscription %,.0f, %s%n",
           size,
           slot,
           theirs,
@@ -207,18 +207,10 @@ public final class PostgresCommand implements Callable<Integer> {
               "SELECT wait_for_lsn('shop', '%s')".formatted(end)));
     }
 
-    private void discardUpTo(String end) {
-      Commands.run(
-              PostgresServer.program("pg_recvlogical"),
-              "--dbname=host=127.0.0.1 user=postgres port=" + publisher.port(),
-              "--slot=discarded",
-              "--start",
-              "--endpos=" + end,
-              "--file=/dev/null",
-              "--fsync-interval=0",
-              "--option=proto_version=1",
-              "--option=publication_names=p")
-          .checkedOutput();
+    /** Has the server decode the changes and send none. */
+    private void discardUpTo(String end) throws SQLException {
+      run(upstream, "SET work_mem = '2GB'",
+      "SELECT count(*) FROM pg_logical_slot_get_binary_changes('discarded', '%s', NULL, 'proto_version', '1', 'publication_names', 'p')".formatted(end));
     }
 
     /**

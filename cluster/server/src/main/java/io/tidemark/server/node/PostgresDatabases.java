@@ -25,7 +25,7 @@ final class PostgresDatabases implements SourceChecks.Databases {
 
   @Override
   public void release(Relation.Source source) {
-    if (!PostgresSource.release(source)) {
+    if (!PostgresSource.release(source, Long.MAX_VALUE)) {
       LOG.warn(
           "Replication slot {} of {} is not dropped yet", SlotOptions.of(source).slot(), source);
     }

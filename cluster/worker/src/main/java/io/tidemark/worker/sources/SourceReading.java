@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.upstream.SlotOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -142,8 +143,8 @@ final class SourceReading implements AutoCloseable {
                     Comparator.comparingDouble(
                         offsets -> LongStream.of(offsets).asDoubleStream().sum()))
                 .orElse(new long[0]));
-    if (!reading) {
-      live.close();
+    // A slot's reader that is only held back would have to begin its copy or its transaction anew.
+if (!reading && (!SlotOptions.areIn(source) || source.paused() || live.failure() != null)) { live.close();
     }
     if (watermark != null) {
       if (lateness == null || rewinds) {

@@ -78,7 +78,7 @@ final class NewTables implements AutoCloseable {
       Slot.Exported snapshot =
           Slot.create(exporter, "tidemark_copy_" + SlotOptions.newOwner(), true);
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
-      return new Outcome(table, copy.copy(copy.prepare(table, oid), firstOrder), null);
+      return new Outcome(table, copy.copy(copy.prepare(table, oid), firstOrder, true), null);
     } catch (SqlException e) {
       return new Outcome(table, null, e.getMessage());
     } catch (SQLException e) {

@@ -104,8 +104,10 @@ public final class PostgresSource {
     }
   }
 
-  /** Drops the slot of a source that is gone. Returns false if that is worth another try. */
-  public static boolean release(Relation.Source source) {
+  /** Drops the slot of a source that is gone. Returns false if that is worth another try.
+*
+* @param lsn a slot that is further than this belongs to a later source
+*/ public static boolean release(Relation.Source source, long lsn) {
     if (SlotOptions.of(source).owner() == null
         || SecretOptions.missingFrom(source.options()).isPresent()) {
       return true;
@@ -113,7 +115,7 @@ public final class PostgresSource {
     PostgresSource upstream = new PostgresSource(source);
     try (Connection connection = upstream.connect()) {
       Slot slot = new Slot(connection, upstream.slot);
-      if (slot.take(Long.MAX_VALUE)) {
+      if (!slot.isPast(lsn) && slot.take(Long.MAX_VALUE)) {
         slot.drop();
       }
       return true;

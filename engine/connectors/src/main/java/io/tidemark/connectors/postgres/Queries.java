@@ -54,7 +54,7 @@ final class Queries {
     return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
-  static String reasonOf(SQLException failure) {
+  static String reasonOf(Throwable failure) {
     return String.valueOf(failure.getMessage()).replaceAll("\\s*\\R\\s*", " ");
   }
 

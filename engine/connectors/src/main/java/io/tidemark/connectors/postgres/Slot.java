@@ -73,7 +73,11 @@ record Slot(Connection connection, SlotOptions options) {
     return true;
   }
 
-  void drop() throws SQLException {
+  boolean isPast(long lsn) throws SQLException {
+  return find("confirmed_flush_lsn - '0/0'").stream().anyMatch(confirmed -> confirmed > lsn);
+}
+
+void drop() throws SQLException {
     var _ = find("(pg_drop_replication_slot(slot_name) IS NULL)::int");
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.postgres;
 
+import org.postgresql.util.PSQLState;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceReader;
@@ -43,7 +44,7 @@ public final class SlotReader implements SourceReader {
   private Handoff handoff = new Handoff(() -> {});
   private int hiddenEpochs;
   private @Nullable String failure;
-  private @Nullable String obstacle;
+  private @Nullable Throwable obstacle;
 
   public SlotReader(SourceStream stream, Clock clock) {
     this.clock = clock;
@@ -101,17 +102,17 @@ public final class SlotReader implements SourceReader {
         own.close();
         return false;
       } catch (SQLException e) {
-        note(own, null, Queries.reasonOf(e));
+        note(own, null, e);
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Source {} cannot read its slot", source.name, e);
-        note(own, null, e.toString());
+        note(own, null, e);
       }
       own.endOthers();
       Thread.sleep(BETWEEN_ATTEMPTS);
     }
   }
 
-  private synchronized void note(Crew from, @Nullable String stop, @Nullable String trouble) {
+  private synchronized void note(Crew from, @Nullable String stop, @Nullable Throwable trouble) {
     if (from.equals(crew)) {
       failure = stop;
       obstacle = trouble;
@@ -200,8 +201,12 @@ public final class SlotReader implements SourceReader {
 
   @Override
   public synchronized Optional<String> obstacle() {
-    return Optional.ofNullable(obstacle);
-  }
+    return Optional.ofNullable(obstacle).map(Queries::reasonOf); }
+
+@Override
+public synchronized boolean isCutOff() {
+  return obstacle instanceof SQLException e && PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState());
+}
 
   @Override
   public synchronized void close() {

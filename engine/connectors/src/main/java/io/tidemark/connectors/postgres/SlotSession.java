@@ -112,7 +112,7 @@ final class SlotSession {
       }
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, old.withIsTorn(!all.isEmpty())));
       for (TableCopy.Prepared table : all) {
-        copied.put(table.table().id(), copy.copy(table, old.events()));
+        copied.put(table.table().id(), copy.copy(table, old.events(), false));
       }
     }
     SlotState fresh =

@@ -67,8 +67,13 @@ final class TableCopy {
    * Returns once all rows have been taken.
    *
    * @param firstOrder lies after the rows that the table has had, which go unless they are copied
-   */
-  CopiedTable copy(Prepared table, long firstOrder) throws SQLException, InterruptedException {
+* @param isNew whether those are at most an earlier attempt's. They then go first, which spares a scan of the whole copy.
+*/ CopiedTable copy(Prepared table, long firstOrder, boolean isNew) throws SQLException, InterruptedException {
+ChangeRows sweep = new ChangeRows(table.table);
+sweep.addSweep(firstOrder);
+if (isNew) {
+handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
+}
     int parts = Math.clamp(table.pages / LEAST_PAGES, 1, MOST_CONNECTIONS);
     List<Future<?>> others = new ArrayList<>();
     for (int part = 1; part < parts; part++) {
@@ -89,10 +94,10 @@ final class TableCopy {
     for (Future<?> other : others) {
       var _ = Crew.resultOf(other);
     }
-    ChangeRows sweep = new ChangeRows(table.table);
-    sweep.addSweep(firstOrder);
-    handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
-    handoff.awaitCopiedTaken();
+    if (!isNew) {
+handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
+}
+handoff.awaitCopiedTaken();
     return new CopiedTable(snapshot.lsn(), table.marks);
   }
 

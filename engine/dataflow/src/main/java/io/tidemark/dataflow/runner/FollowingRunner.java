@@ -39,7 +39,7 @@ public final class FollowingRunner implements NodeRunner {
   private static final VarHandle ORDERS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final int PAGE_ROWS = 1024;
+  private static final int PAGE_ROWS = 256;
   private static final int NONE = -1;
 
   private final OperatorNode.Following node;
@@ -184,13 +184,13 @@ public final class FollowingRunner implements NodeRunner {
     }
     boolean isLeft = true;
     budget.beginTurn();
-    for (boolean mayGoOn = turn.isLast(); mayGoOn && isLeft; ) {
+    while (isLeft && turn.isLast() && budget.isLeft()) {
       Records page = new Records();
       byte[] start = lastKey.length == 0 ? null : lastKey;
       isLeft = state.scanPage(node.table(), KeyRange.ALL, start, PAGE_ROWS, page.keys, page.values);
       lastKey = isLeft ? page.keys.bytes(page.size() - 1) : lastKey;
       deleteOlder(page, floor, state, activeRoutes);
-      mayGoOn = budget.pay(TurnBudget.bytesOf(page.values));
+      budget.pay(TurnBudget.bytesOf(page.values));
     }
     note.values.clear();
     if (isLeft) {

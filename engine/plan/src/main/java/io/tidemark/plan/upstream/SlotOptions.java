@@ -52,7 +52,11 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
     return givenSlot == null ? "tidemark_" + owner : givenSlot;
   }
 
-  public static Relation.Source owned(Relation.Source source, String owner) {
+  public boolean isNamedLike(SlotOptions other) {
+  return givenSlot != null && givenSlot.equals(other.givenSlot);
+}
+
+public static Relation.Source owned(Relation.Source source, String owner) {
     Map<String, String> options = new LinkedHashMap<>(source.options());
     options.putIfAbsent(OWNER, owner);
     return source.withOptions(options);
