@@ -4,7 +4,6 @@ import io.tidemark.bench.backlog.Positive;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.Testbed;
 import io.tidemark.bench.marrowgate.TestbedOptions;
-import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -209,8 +208,11 @@ public final class PostgresCommand implements Callable<Integer> {
 
     /** Has the server decode the changes and send none. */
     private void discardUpTo(String end) throws SQLException {
-      run(upstream, "SET work_mem = '2GB'",
-      "SELECT count(*) FROM pg_logical_slot_get_binary_changes('discarded', '%s', NULL, 'proto_version', '1', 'publication_names', 'p')".formatted(end));
+      run(
+          upstream,
+          "SET work_mem = '2GB'",
+          "SELECT count(*) FROM pg_logical_slot_get_binary_changes('discarded', '%s', NULL, 'proto_version', '1', 'publication_names', 'p')"
+              .formatted(end));
     }
 
     /**

@@ -64,7 +64,11 @@ public record SourceChecks(
     List<Relation.Source> gone =
         before.sources().stream()
             .filter(source -> SlotOptions.areIn(source) && after.find(source.id()).isEmpty())
-.filter(source -> after.sources().stream().noneMatch(other -> SlotOptions.areIn(other) && SlotOptions.of(source).isNamedLike(SlotOptions.of(other))))
+            .filter(source ->
+                after.sources().stream()
+                    .noneMatch(other ->
+                        SlotOptions.areIn(other)
+                            && SlotOptions.of(source).isNamedLike(SlotOptions.of(other))))
             .toList();
     return gone.isEmpty()
         ? completedFuture(null)

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.upstream.SlotOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -16,6 +15,7 @@ import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.WatermarkPlan;
@@ -144,7 +144,8 @@ final class SourceReading implements AutoCloseable {
                         offsets -> LongStream.of(offsets).asDoubleStream().sum()))
                 .orElse(new long[0]));
     // A slot's reader that is only held back would have to begin its copy or its transaction anew.
-if (!reading && (!SlotOptions.areIn(source) || source.paused() || live.failure() != null)) { live.close();
+    if (!reading && (!SlotOptions.areIn(source) || source.paused() || live.failure() != null)) {
+      live.close();
     }
     if (watermark != null) {
       if (lateness == null || rewinds) {

@@ -242,7 +242,12 @@ final class ChangeStream {
 
   /** Lets the tables whose copies are over join the others. It ends the chunk. */
   void adoptNewTables() throws SQLException, InterruptedException {
-    while (!isRepeating() && newTables.nextOutcome() instanceof NewTables.Outcome outcome) {
+    if (isRepeating()) {
+      return;
+    }
+    for (var outcome = newTables.nextOutcome();
+        outcome != null;
+        outcome = newTables.nextOutcome()) {
       seal();
       List<NewTables.Change> changes = newTables.takeChanges(outcome.table());
       if (outcome.copied() == null) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,8 +42,9 @@ final class Crew implements AutoCloseable {
     try {
       return work.get();
     } catch (ExecutionException e) {
-      Throwables.throwIfInstanceOf(e.getCause(), SQLException.class);
-      Throwables.throwIfUnchecked(e.getCause());
+      Throwable cause = requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, SQLException.class);
+      Throwables.throwIfUnchecked(cause);
       throw new SQLException("the work was stopped", e);
     }
   }

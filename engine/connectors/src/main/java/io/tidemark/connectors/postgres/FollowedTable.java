@@ -85,6 +85,7 @@ final class FollowedTable {
   }
 
   /** Takes an Insert, Update, Delete or Truncate message, unless the copy has its transaction. */
+  @SuppressWarnings("ByteBufferBackingArray") // The tuples add the offset.
   void apply(ByteBuffer message, @Nullable RowLayout current, UpstreamCommit commit)
       throws SQLException, InterruptedException {
     if (commit.lsn() < copied.since()) {

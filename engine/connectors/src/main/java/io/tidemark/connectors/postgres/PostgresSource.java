@@ -104,10 +104,12 @@ public final class PostgresSource {
     }
   }
 
-  /** Drops the slot of a source that is gone. Returns false if that is worth another try.
-*
-* @param lsn a slot that is further than this belongs to a later source
-*/ public static boolean release(Relation.Source source, long lsn) {
+  /**
+   * Drops the slot of a source that is gone. Returns false if that is worth another try.
+   *
+   * @param lsn a slot that is further than this belongs to a later source
+   */
+  public static boolean release(Relation.Source source, long lsn) {
     if (SlotOptions.of(source).owner() == null
         || SecretOptions.missingFrom(source.options()).isPresent()) {
       return true;

@@ -74,10 +74,10 @@ record Slot(Connection connection, SlotOptions options) {
   }
 
   boolean isPast(long lsn) throws SQLException {
-  return find("confirmed_flush_lsn - '0/0'").stream().anyMatch(confirmed -> confirmed > lsn);
-}
+    return find("confirmed_flush_lsn - '0/0'").stream().anyMatch(confirmed -> confirmed > lsn);
+  }
 
-void drop() throws SQLException {
+  void drop() throws SQLException {
     var _ = find("(pg_drop_replication_slot(slot_name) IS NULL)::int");
   }
 

@@ -77,8 +77,8 @@ public final class SlotMonitor implements SourceMonitor {
   }
 
   private boolean release() throws InterruptedException {
-SlotState read = keeper.committed();
-long lsn = read.snapshot() == SlotOptions.of(source).snapshot() ? read.lsn() : Long.MAX_VALUE;
+    SlotState read = keeper.committed();
+    long lsn = read.snapshot() == SlotOptions.of(source).snapshot() ? read.lsn() : Long.MAX_VALUE;
     for (long left = LONGEST_RELEASE.dividedBy(BETWEEN_RELEASES); left > 0; left--) {
       // The gateway tries first, and a reader may be making the slot just now.
       Thread.sleep(BETWEEN_RELEASES);

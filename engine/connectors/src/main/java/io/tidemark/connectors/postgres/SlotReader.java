@@ -1,6 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import org.postgresql.util.PSQLState;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceReader;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -201,12 +201,14 @@ public final class SlotReader implements SourceReader {
 
   @Override
   public synchronized Optional<String> obstacle() {
-    return Optional.ofNullable(obstacle).map(Queries::reasonOf); }
+    return Optional.ofNullable(obstacle).map(Queries::reasonOf);
+  }
 
-@Override
-public synchronized boolean isCutOff() {
-  return obstacle instanceof SQLException e && PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState());
-}
+  @Override
+  public synchronized boolean isCutOff() {
+    return obstacle instanceof SQLException e
+        && PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState().equals(e.getSQLState());
+  }
 
   @Override
   public synchronized void close() {

@@ -67,13 +67,16 @@ final class TableCopy {
    * Returns once all rows have been taken.
    *
    * @param firstOrder lies after the rows that the table has had, which go unless they are copied
-* @param isNew whether those are at most an earlier attempt's. They then go first, which spares a scan of the whole copy.
-*/ CopiedTable copy(Prepared table, long firstOrder, boolean isNew) throws SQLException, InterruptedException {
-ChangeRows sweep = new ChangeRows(table.table);
-sweep.addSweep(firstOrder);
-if (isNew) {
-handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
-}
+   * @param isNew whether those are at most an earlier attempt's. They then go first, which spares a
+   *     scan of the whole copy.
+   */
+  CopiedTable copy(Prepared table, long firstOrder, boolean isNew)
+      throws SQLException, InterruptedException {
+    ChangeRows sweep = new ChangeRows(table.table);
+    sweep.addSweep(firstOrder);
+    if (isNew) {
+      handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
+    }
     int parts = Math.clamp(table.pages / LEAST_PAGES, 1, MOST_CONNECTIONS);
     List<Future<?>> others = new ArrayList<>();
     for (int part = 1; part < parts; part++) {
@@ -95,9 +98,9 @@ handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
       var _ = Crew.resultOf(other);
     }
     if (!isNew) {
-handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
-}
-handoff.awaitCopiedTaken();
+      handoff.addCopied(new Handoff.Chunk(List.of(sweep), 0, null));
+    }
+    handoff.awaitCopiedTaken();
     return new CopiedTable(snapshot.lsn(), table.marks);
   }
 

@@ -312,7 +312,8 @@ public sealed interface RelationStatus {
   }
 
   /** Returns the word that {@code tidemark.relations} shows. */
-  default String label() { if (passes() || this instanceof HalfApplied) {
+  default String label() {
+    if (passes() || this instanceof HalfApplied) {
       return "behind";
     }
     return this instanceof Suspended || this instanceof Blocked ? "suspended" : "failing";

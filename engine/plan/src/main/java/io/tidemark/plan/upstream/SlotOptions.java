@@ -53,10 +53,10 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
   }
 
   public boolean isNamedLike(SlotOptions other) {
-  return givenSlot != null && givenSlot.equals(other.givenSlot);
-}
+    return givenSlot != null && givenSlot.equals(other.givenSlot);
+  }
 
-public static Relation.Source owned(Relation.Source source, String owner) {
+  public static Relation.Source owned(Relation.Source source, String owner) {
     Map<String, String> options = new LinkedHashMap<>(source.options());
     options.putIfAbsent(OWNER, owner);
     return source.withOptions(options);

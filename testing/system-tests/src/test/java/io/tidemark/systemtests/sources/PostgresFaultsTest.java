@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
 import static io.tidemark.testkit.Waiting.eagerly;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +15,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -88,40 +88,53 @@ class PostgresFaultsTest {
       transfers.awaitProgress();
 
       reader = readingNode();
-Future<?> adding = duringCopy(reader, "CREATE TABLE again FROM SOURCE shop (REFERENCE reserved)");
-cluster.kill(reader); cluster.restart(); adding.get();
-transfers.watch(Transfers.SUM_OF_TABLES.replace("reserved", "again"));
-transfers.awaitProgress();
+      Future<?> adding =
+          duringCopy(reader, "CREATE TABLE again FROM SOURCE shop (REFERENCE reserved)");
+      cluster.kill(reader);
+      cluster.restart();
+      adding.get();
+      transfers.watch(Transfers.SUM_OF_TABLES.replace("reserved", "again"));
+      transfers.awaitProgress();
 
-server.shutDown("fast");
-server.startAgain();
-transfers.awaitProgress();
+      server.shutDown("fast");
+      server.startAgain();
+      transfers.awaitProgress();
 
-Future<?> copying = duringCopy(reader, "ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
-server.shutDown("immediate");
-server.startAgain();
-copying.get();
-transfers.awaitProgress();
+      Future<?> copying = duringCopy(reader, "ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+      server.shutDown("immediate");
+      server.startAgain();
+      copying.get();
+      transfers.awaitProgress();
     }
     rig.assertSame("TABLE stock", "SELECT count(*), sum(id * item), sum(units) FROM reserved");
   }
 
-  /** Starts a statement on a node that does not read, and returns once it copies rows or is over. */
-private Future<?> duringCopy(int reader, String statement) throws SQLException { int node = (reader + 1) % 3;
-  FutureTask<?> task = new FutureTask<>(() -> {
-    try (Connection connection = cluster.connect(node)) {
-      PostgresRig.run(connection, statement);
+  /**
+   * Starts a statement on a node that does not read, and returns once it copies rows or is over.
+   */
+  private Future<?> duringCopy(int reader, String statement) throws SQLException {
+    int node = (reader + 1) % 3;
+    FutureTask<?> task =
+        new FutureTask<>(() -> {
+          try (Connection connection = cluster.connect(node)) {
+            PostgresRig.run(connection, statement);
+          }
+          return node;
+        });
+    Thread.ofPlatform().daemon().start(task);
+    try (Connection upstream = rig.connectUpstream()) {
+      eagerly()
+          .until(() ->
+              task.isDone()
+                  || !Rows.of(
+                          upstream,
+                          "SELECT FROM pg_stat_progress_copy WHERE tuples_processed > 50000")
+                      .isEmpty());
     }
-    return node;
-  });
-  Thread.ofPlatform().daemon().start(task);
-  try (Connection upstream = rig.connectUpstream()) {
-    eagerly().until(() -> task.isDone() || !Rows.of(upstream, "SELECT FROM pg_stat_progress_copy WHERE tuples_processed > 50000").isEmpty());
+    return task;
   }
-  return task;
-}
 
-private static boolean isHalfApplied(Connection connection) throws SQLException {
+  private static boolean isHalfApplied(Connection connection) throws SQLException {
     return Rows.of(connection, "SELECT state FROM tidemark.relations WHERE name = 'stock'")
         .contains("behind");
   }

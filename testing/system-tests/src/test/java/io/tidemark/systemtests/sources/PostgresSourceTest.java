@@ -334,7 +334,8 @@ class PostgresSourceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"does not exist any more", "was recreated", "has lost WAL"}) void aSlotThatIsGoneOrNewStopsTheSource(String cause) throws SQLException {
+  @ValueSource(strings = {"does not exist any more", "was recreated", "has lost WAL"})
+  void aSlotThatIsGoneOrNewStopsTheSource(String cause) throws SQLException {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     rig.follow("t");
     String slot = rig.slots().getFirst();
@@ -342,17 +343,18 @@ class PostgresSourceTest {
     eventually()
         .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
     rig.upstream("UPDATE t SET id = 2");
-if (cause.contains("WAL")) {
-rig.upstream("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
-eventually().until(() -> {
-rig.upstream("SELECT pg_switch_wal()", "CHECKPOINT");
-return rig.upstreamRows("SELECT wal_status FROM pg_replication_slots").contains("lost");
-});
-rig.upstream("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
-} else {
-rig.upstream("SELECT pg_drop_replication_slot('%s')".formatted(slot));
-}
-if (cause.contains("recreated")) {
+    if (cause.contains("WAL")) {
+      rig.upstream("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
+      eventually()
+          .until(() -> {
+            rig.upstream("SELECT pg_switch_wal()", "CHECKPOINT");
+            return rig.upstreamRows("SELECT wal_status FROM pg_replication_slots").contains("lost");
+          });
+      rig.upstream("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    } else {
+      rig.upstream("SELECT pg_drop_replication_slot('%s')".formatted(slot));
+    }
+    if (cause.contains("recreated")) {
       rig.upstream("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot));
     }
     rig.run("ALTER SOURCE shop RESUME");
