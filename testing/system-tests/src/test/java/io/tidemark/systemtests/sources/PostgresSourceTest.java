@@ -1,5 +1,10 @@
 package io.tidemark.systemtests.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.postgresql.copy.CopyOut;
+import java.util.ArrayList;
+import java.sql.Connection;
+import org.postgresql.PGConnection;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -93,7 +98,35 @@ class PostgresSourceTest {
     rig.assertSame("TABLE stock", "TABLE reserved");
   }
 
-  @Test
+  @ParameterizedTest
+@ValueSource(strings = {"(SELECT id, n FROM t WHERE id % 50000 = 0)", "few"})
+void aSubscriptionGetsALargeTransactionAtOnceAndNothingOfAnEqualSnapshot(String followed) throws SQLException {
+  rig.upstream("CREATE TABLE t AS SELECT generate_series(1, 150000) AS id, 0 AS n; ALTER TABLE t ADD PRIMARY KEY (id)");
+  rig.follow("t");
+  rig.run("CREATE MATERIALIZED VIEW few AS SELECT id, n FROM t WHERE id % 50000 = 0");
+  try (Connection connection = rig.cluster.connect(1)) {
+    CopyOut changes = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE " + followed + ") TO STDOUT");
+    assertThat(nextChanges(changes)).hasSize(3);
+    rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+    rig.upstream("UPDATE t SET n = 1");
+    assertThat(nextChanges(changes)).containsExactlyInAnyOrder(
+      "delete 50000 0", "delete 100000 0", "delete 150000 0", "insert 50000 1", "insert 100000 1", "insert 150000 1");
+  }
+}
+
+private static List<String> nextChanges(CopyOut subscription) throws SQLException {
+  List<String> changes = new ArrayList<>();
+  while (true) {
+    String line = new String(subscription.readFromCopy(), UTF_8).strip().replace('\t', ' ');
+    if (!line.contains("commit")) {
+      changes.add(line.substring(line.indexOf(' ') + 1));
+    } else if (!changes.isEmpty()) {
+      return changes;
+    }
+  }
+}
+
+@Test
   void valuesOfAllTypesComeAlikeFromTheCopyAndTheStream() throws SQLException {
     String values =
         """
@@ -215,7 +248,16 @@ class PostgresSourceTest {
     }
   }
 
-  @Test
+  /** The leader drops a slot two seconds after its source, in case the gateway has not. */
+@Test
+void aNewSourceKeepsASlotOfAFormerName() throws SQLException {
+  String create = rig.createSource("shop", ", slot = 'reused'");
+  rig.run(create, "DROP SOURCE shop", create, "ALTER SOURCE shop PAUSE");
+  rig.upstream("SELECT pg_sleep(3)");
+  assertThat(rig.slots()).containsExactly("reused");
+}
+
+@Test
   void theSlotMovesOnWithoutTablesButNeverBeyondACommit() throws SQLException {
     rig.run(rig.createSource("shop", ", slot = '1st'"));
     assertThat(rig.slots()).containsExactly("1st");
