@@ -25,6 +25,7 @@ public final class SlotMonitor implements SourceMonitor {
   private final SlotKeeper keeper = new SlotKeeper();
   private final Crew crew = new Crew("postgres-monitor");
   private volatile Finding latest;
+  private volatile long seenLsn;
 
   public SlotMonitor(Relation.Source source, Clock clock) {
     this.source = source;
@@ -55,6 +56,7 @@ public final class SlotMonitor implements SourceMonitor {
     SlotState read = keeper.committed();
     long askedMillis = clock.wallMillis();
     long lsn = UpstreamServer.flushedLsn(connection);
+    seenLsn = lsn;
     return lsn < read.lsn()
         ? new Unreachable("the server's log ends before what was read")
         : new Found(
@@ -73,12 +75,12 @@ public final class SlotMonitor implements SourceMonitor {
 
   @Override
   public void dropped() {
-    var _ = new Crew("postgres-release").start(this::release);
+    // A later source may give its slot the same name, but not a position that is known by now.
+long lsn = SlotOptions.of(source).givenSlot() == null ? Long.MAX_VALUE : Math.max(seenLsn, keeper.committed().lsn());
+var _ = new Crew("postgres-release").start(() -> release(lsn));
   }
 
-  private boolean release() throws InterruptedException {
-    SlotState read = keeper.committed();
-    long lsn = read.snapshot() == SlotOptions.of(source).snapshot() ? read.lsn() : Long.MAX_VALUE;
+  private boolean release(long lsn) throws InterruptedException {
     for (long left = LONGEST_RELEASE.dividedBy(BETWEEN_RELEASES); left > 0; left--) {
       // The gateway tries first, and a reader may be making the slot just now.
       Thread.sleep(BETWEEN_RELEASES);
