@@ -76,8 +76,11 @@ public final class SlotMonitor implements SourceMonitor {
   @Override
   public void dropped() {
     // A later source may give its slot the same name, but not a position that is known by now.
-long lsn = SlotOptions.of(source).givenSlot() == null ? Long.MAX_VALUE : Math.max(seenLsn, keeper.committed().lsn());
-var _ = new Crew("postgres-release").start(() -> release(lsn));
+    long lsn =
+        SlotOptions.of(source).givenSlot() == null
+            ? Long.MAX_VALUE
+            : Math.max(seenLsn, keeper.committed().lsn());
+    var _ = new Crew("postgres-release").start(() -> release(lsn));
   }
 
   private boolean release(long lsn) throws InterruptedException {

@@ -1,11 +1,7 @@
 package io.tidemark.systemtests.sources;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.postgresql.copy.CopyOut;
-import java.util.ArrayList;
-import java.sql.Connection;
-import org.postgresql.PGConnection;
 import static io.tidemark.testkit.Waiting.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +9,9 @@ import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** The tables of a PostgreSQL source, and the views over them, equal PostgreSQL's. */
 @SharedCluster
@@ -99,34 +99,46 @@ class PostgresSourceTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"(SELECT id, n FROM t WHERE id % 50000 = 0)", "few"})
-void aSubscriptionGetsALargeTransactionAtOnceAndNothingOfAnEqualSnapshot(String followed) throws SQLException {
-  rig.upstream("CREATE TABLE t AS SELECT generate_series(1, 150000) AS id, 0 AS n; ALTER TABLE t ADD PRIMARY KEY (id)");
-  rig.follow("t");
-  rig.run("CREATE MATERIALIZED VIEW few AS SELECT id, n FROM t WHERE id % 50000 = 0");
-  try (Connection connection = rig.cluster.connect(1)) {
-    CopyOut changes = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE " + followed + ") TO STDOUT");
-    assertThat(nextChanges(changes)).hasSize(3);
-    rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
-    rig.upstream("UPDATE t SET n = 1");
-    assertThat(nextChanges(changes)).containsExactlyInAnyOrder(
-      "delete 50000 0", "delete 100000 0", "delete 150000 0", "insert 50000 1", "insert 100000 1", "insert 150000 1");
-  }
-}
-
-private static List<String> nextChanges(CopyOut subscription) throws SQLException {
-  List<String> changes = new ArrayList<>();
-  while (true) {
-    String line = new String(subscription.readFromCopy(), UTF_8).strip().replace('\t', ' ');
-    if (!line.contains("commit")) {
-      changes.add(line.substring(line.indexOf(' ') + 1));
-    } else if (!changes.isEmpty()) {
-      return changes;
+  @ValueSource(strings = {"(SELECT id, n FROM t WHERE id % 50000 = 0)", "few"})
+  void aSubscriptionGetsALargeTransactionAtOnceAndNothingOfAnEqualSnapshot(String followed)
+      throws SQLException {
+    rig.upstream(
+        "CREATE TABLE t AS SELECT generate_series(1, 150000) AS id, 0 AS n; ALTER TABLE t ADD PRIMARY KEY (id)");
+    rig.follow("t");
+    rig.run("CREATE MATERIALIZED VIEW few AS SELECT id, n FROM t WHERE id % 50000 = 0");
+    try (Connection connection = rig.cluster.connect(1)) {
+      CopyOut changes =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SUBSCRIBE " + followed + ") TO STDOUT");
+      assertThat(nextChanges(changes)).hasSize(3);
+      rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+      rig.upstream("UPDATE t SET n = 1");
+      assertThat(nextChanges(changes))
+          .containsExactlyInAnyOrder(
+              "delete 50000 0",
+              "delete 100000 0",
+              "delete 150000 0",
+              "insert 50000 1",
+              "insert 100000 1",
+              "insert 150000 1");
     }
   }
-}
 
-@Test
+  private static List<String> nextChanges(CopyOut subscription) throws SQLException {
+    List<String> changes = new ArrayList<>();
+    while (true) {
+      String line = new String(subscription.readFromCopy(), UTF_8).strip().replace('\t', ' ');
+      if (!line.contains("commit")) {
+        changes.add(line.substring(line.indexOf(' ') + 1));
+      } else if (!changes.isEmpty()) {
+        return changes;
+      }
+    }
+  }
+
+  @Test
   void valuesOfAllTypesComeAlikeFromTheCopyAndTheStream() throws SQLException {
     String values =
         """
@@ -249,15 +261,15 @@ private static List<String> nextChanges(CopyOut subscription) throws SQLExceptio
   }
 
   /** The leader drops a slot two seconds after its source, in case the gateway has not. */
-@Test
-void aNewSourceKeepsASlotOfAFormerName() throws SQLException {
-  String create = rig.createSource("shop", ", slot = 'reused'");
-  rig.run(create, "DROP SOURCE shop", create, "ALTER SOURCE shop PAUSE");
-  rig.upstream("SELECT pg_sleep(3)");
-  assertThat(rig.slots()).containsExactly("reused");
-}
+  @Test
+  void aNewSourceKeepsASlotOfAFormerName() throws SQLException {
+    String create = rig.createSource("shop", ", slot = 'reused'");
+    rig.run(create, "DROP SOURCE shop", create, "ALTER SOURCE shop PAUSE");
+    rig.upstream("SELECT pg_sleep(3)");
+    assertThat(rig.slots()).containsExactly("reused");
+  }
 
-@Test
+  @Test
   void theSlotMovesOnWithoutTablesButNeverBeyondACommit() throws SQLException {
     rig.run(rig.createSource("shop", ", slot = '1st'"));
     assertThat(rig.slots()).containsExactly("1st");
