@@ -1,5 +1,10 @@
 package io.tidemark.connectors.files;
 
+import io.tidemark.connectors.parquet.ColumnFiller;
+import io.tidemark.connectors.parquet.ParquetOutput;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -115,6 +120,26 @@ class ParquetFilesTest {
     assertThat(fetches(input, new Column("id", SqlType.SMALLINT), true)).isPositive();
     assertThat(fetches(input, new Column("note", SqlType.TEXT), true)).isPositive();
     assertThat(fetches(input, new Column("note", SqlType.TEXT), false)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "repeated int32 tags;",
+        "required group tags (LIST) { repeated int32 array; }",
+        "required group tags (LIST) { repeated group bag { required int32 array_element; } }"
+      })
+  void theListsOfOlderWritersAreArrays(String field) {
+    ParquetOutput out = new ParquetOutput(MessageTypeParser.parseMessageType("message m { " + field + " }"));
+    ColumnFiller[] columns = ColumnFiller.allOf(out);
+    columns[0].add(0, 1);
+    columns[0].add(1, 2);
+    columns[0].addNull(0, 0);
+    columns[0].add(0, 3);
+    ColumnFiller.endGroup(out, columns, 3);
+    store.objects.put("0.parquet", out.finish(Map.of()));
+
+    assertThat(read()).map(row -> row.replaceAll(".*(\\{.*}).*", "$1")).containsExactly("{1,2}", "{}", "{3}");
   }
 
   @Test

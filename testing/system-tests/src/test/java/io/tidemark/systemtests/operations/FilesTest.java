@@ -111,16 +111,16 @@ class FilesTest {
   void foldersAndDefaultsFillWhatFilesLackAndNewFilesAreFound() throws Exception {
     Path folder = dir.resolve("hive");
     duckDb(
-        "COPY (SELECT range AS \"Id\", date '2026-03-01' + (range %% 2)::int AS day, ['a/b c', NULL][range %% 2 + 1] AS shop, MAP {7: [range]} AS m FROM range(4)) TO '%s' (FORMAT parquet, PARTITION_BY (day, shop))"
+        "COPY (SELECT range AS \"Id\", date '2026-03-01' + (range %% 2)::int AS day, ['a/b c', NULL][range %% 2 + 1] AS shop, MAP {7: [range]} AS m, INTERVAL '14 months 3 days 1.5 seconds' AS i FROM range(4)) TO '%s' (FORMAT parquet, PARTITION_BY (day, shop))"
             .formatted(folder));
     for (String hidden : List.of("_temporary/0.parquet", ".0.parquet", "notes.txt")) {
       Files.createDirectories(folder.resolve(hidden).getParent());
       Files.writeString(folder.resolve(hidden), "no Parquet");
     }
-    run(sql, source("hive", "id bigint, day date, shop text, m jsonb, n int DEFAULT 9", folder));
+    run(sql, source("hive", "id bigint, day date, shop text, m jsonb, n int DEFAULT 9, i interval", folder));
     run(sql, "CREATE MATERIALIZED VIEW shops AS SELECT * FROM hive");
     assertThat(Rows.of(sql, "SELECT * FROM shops WHERE id < 2"))
-        .containsExactly("0|2026-03-01|a/b c|{\"7\": [0]}|9", "1|2026-03-02|null|{\"7\": [1]}|9");
+        .containsExactly("0|2026-03-01|a/b c|{\"7\": [0]}|9|1 year 2 mons 3 days 00:00:01.5", "1|2026-03-02|null|{\"7\": [1]}|9|1 year 2 mons 3 days 00:00:01.5");
 
     writeIds(folder.resolve("0.parquet"), 4, 30_000);
     run(sql, totals("hive_totals", "hive"));
@@ -235,7 +235,7 @@ class FilesTest {
 
   /** Each file is one group, whose columns have one page of 60 MB each. */
   @ParameterizedTest
-  @ValueSource(strings = {"snappy", "zstd"})
+  @ValueSource(strings = {"snappy", "gzip"})
   void pagesThatTogetherExceedTheMemoryAreReadInParts(String codec) throws Exception {
     Path folder = dir.resolve("wide_" + codec);
     String columns = "a, b, c, d, e, f";
