@@ -1,10 +1,5 @@
 package io.tidemark.connectors.files;
 
-import io.tidemark.connectors.parquet.ColumnFiller;
-import io.tidemark.connectors.parquet.ParquetOutput;
-import org.apache.parquet.schema.MessageTypeParser;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.connectors.MemoryStore;
 import io.tidemark.connectors.RealSurroundings;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.connectors.parquet.ColumnFiller;
 import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
 import io.tidemark.connectors.parquet.PagesTooLarge;
 import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.parquet.ParquetOutput;
 import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.source.FileCopies;
@@ -37,8 +34,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetFilesTest {
   private static final Map<String, String> FILE =
@@ -130,7 +130,8 @@ class ParquetFilesTest {
         "required group tags (LIST) { repeated group bag { required int32 array_element; } }"
       })
   void theListsOfOlderWritersAreArrays(String field) {
-    ParquetOutput out = new ParquetOutput(MessageTypeParser.parseMessageType("message m { " + field + " }"));
+    ParquetOutput out =
+        new ParquetOutput(MessageTypeParser.parseMessageType("message m { " + field + " }"));
     ColumnFiller[] columns = ColumnFiller.allOf(out);
     columns[0].add(0, 1);
     columns[0].add(1, 2);
@@ -139,7 +140,9 @@ class ParquetFilesTest {
     ColumnFiller.endGroup(out, columns, 3);
     store.objects.put("0.parquet", out.finish(Map.of()));
 
-    assertThat(read()).map(row -> row.replaceAll(".*(\\{.*}).*", "$1")).containsExactly("{1,2}", "{}", "{3}");
+    assertThat(read())
+        .map(row -> row.replaceAll(".*(\\{.*}).*", "$1"))
+        .containsExactly("{1,2}", "{}", "{3}");
   }
 
   @Test

@@ -117,10 +117,17 @@ class FilesTest {
       Files.createDirectories(folder.resolve(hidden).getParent());
       Files.writeString(folder.resolve(hidden), "no Parquet");
     }
-    run(sql, source("hive", "id bigint, day date, shop text, m jsonb, n int DEFAULT 9, i interval", folder));
+    run(
+        sql,
+        source(
+            "hive",
+            "id bigint, day date, shop text, m jsonb, n int DEFAULT 9, i interval",
+            folder));
     run(sql, "CREATE MATERIALIZED VIEW shops AS SELECT * FROM hive");
     assertThat(Rows.of(sql, "SELECT * FROM shops WHERE id < 2"))
-        .containsExactly("0|2026-03-01|a/b c|{\"7\": [0]}|9|1 year 2 mons 3 days 00:00:01.5", "1|2026-03-02|null|{\"7\": [1]}|9|1 year 2 mons 3 days 00:00:01.5");
+        .containsExactly(
+            "0|2026-03-01|a/b c|{\"7\": [0]}|9|1 year 2 mons 3 days 00:00:01.5",
+            "1|2026-03-02|null|{\"7\": [1]}|9|1 year 2 mons 3 days 00:00:01.5");
 
     writeIds(folder.resolve("0.parquet"), 4, 30_000);
     run(sql, totals("hive_totals", "hive"));
