@@ -351,6 +351,11 @@ public final class Coordinator {
           leader.sinks().accept(from, status);
         }
       }
+      case ToCoordinator.LeadsPrepared answer -> {
+        if (leader != null) {
+          leader.heirs().accept(from, answer);
+        }
+      }
       case ToCoordinator.Archived answer -> {
         if (leader != null) {
           leader.archives.accept(from, answer);

@@ -14,6 +14,7 @@ import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
 import io.tidemark.coordinator.pacing.Steering;
+import io.tidemark.coordinator.placement.Heirs;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.SlowWorkers;
@@ -165,7 +166,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                     new PlacementManager.Formation(
                         backup.shards(), formation.workers(), formation.groupedFrom()))
                 .orElse(formation),
-            state.placement());
+            state.placement(),
+            () -> state.history().newestCatalog());
     broadcast = new Broadcast(platform, state, workers, placementManager.trust());
     notifier = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
@@ -211,6 +213,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   @Nullable String whyLeftOut(NodeId node) {
     return placementManager.trust().whyLeftOut(node);
+  }
+
+  Heirs heirs() {
+    return placementManager.heirs();
   }
 
   SlowWorkers slowWorkers() {

@@ -137,6 +137,9 @@ public sealed interface ToCoordinator {
     public record NamedKey(int partition, String key) {}
   }
 
+  /** Answers a {@link ToWorker.PrepareLeads} with all shards that the worker is ready to lead. */
+  record LeadsPrepared(List<Integer> shards) implements ToCoordinator {}
+
   /** The outcome of a {@link ToWorker.RollCall}. */
   record Unreached(long id, List<NodeId> workers) implements ToCoordinator {}
 

@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
@@ -88,6 +89,9 @@ public sealed interface ToWorker {
       byte @Nullable [] after,
       boolean named)
       implements ToWorker {}
+
+  /** Names shards that a worker is about to lead. It is repeated until the worker is prepared. */
+  record PrepareLeads(List<Integer> shards, Catalog catalog) implements ToWorker {}
 
   /** Changes of the placement that are in the log. */
   record Assign(List<PlacementChange> changes) implements ToWorker {}

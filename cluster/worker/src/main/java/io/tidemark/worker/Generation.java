@@ -28,6 +28,7 @@ final class Generation {
   private final Transfers transfers;
   private final Feeds feeds;
   private final Retransmitter data;
+  private final ComingLeads comingLeads;
   private Placement placement;
   private @Nullable ReplicaManager replicas;
   private @Nullable EpochPipeline pipeline;
@@ -45,6 +46,7 @@ final class Generation {
     this.placement = placement;
     this.requests = requests;
     this.transfers = transfers;
+    comingLeads = new ComingLeads(context);
   }
 
   long number() {
@@ -100,6 +102,8 @@ final class Generation {
   }
 
   void place(Placement next) {
+    comingLeads.lost(
+        shard -> leads(shard) && !next.shards().get(shard).leader().equals(context.self()));
     placement = next;
     if (replicas != null) {
       replicas.place(next);
@@ -112,6 +116,7 @@ final class Generation {
   /** Does what is due by time. */
   void tick() {
     data.tick(placement.grid().timings());
+    comingLeads.tick(this::leads);
     if (replicas != null) {
       replicas.tick();
     }
@@ -121,6 +126,7 @@ final class Generation {
   void end() {
     scope().end();
     dropWaitingWrites();
+    comingLeads.close();
     data.close();
   }
 
@@ -162,11 +168,18 @@ final class Generation {
     }
   }
 
+  void receive(NodeId coordinator, ToWorker.PrepareLeads order) {
+    if (replicas != null) {
+      scope().contained(() -> comingLeads.receive(coordinator, order)).run();
+    }
+  }
+
   void committed(ToWorker.Committed notice) {
     if (notice.generation() != number() || replicas == null) {
       return;
     }
     replicas.committed(notice);
+    comingLeads.committed(notice.stamp());
     data.committed(notice.stamp().epoch());
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());

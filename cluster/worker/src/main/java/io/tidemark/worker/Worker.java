@@ -313,6 +313,7 @@ public final class Worker {
         }
         inGeneration(current -> current.receive(barrier));
       }
+      case ToWorker.PrepareLeads order -> inGeneration(current -> current.receive(from, order));
       case ToWorker.Committed notice -> retain(notice);
       case ToWorker.Ship order -> shippers.receive(from, order);
       case ToWorker.BackUp order -> backups.receive(from, order);

@@ -106,6 +106,56 @@ class LoggedWindowsTest {
     assertThat(logged.hasTrees() && !isTight && !windows.hasOddValues).as(query).isFalse();
   }
 
+  /** Between the copy and the move come rounds, rows of the far future, and moves to the trees. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anIndexThatWasBuiltAheadGivesTheSame(int seed) {
+    random.setSeed(seed * 6151L);
+    windows.keys = List.of(1, 6, 300, 900).get(random.nextInt(4));
+    windows.hasOddValues = random.nextInt(8) == 0;
+    String query = seed % 3 == 0 ? RUNNING : windows.query(random.nextBoolean()).sql();
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    int delay = random.nextInt(20);
+    int busy = 1 << random.nextInt(2, 9);
+    LeaderMemory ahead = logged.buildAhead();
+    long now = 0;
+    for (int epoch = 0; epoch < 60; epoch++) {
+      now += random.nextInt(random.nextInt(12) == 0 ? 700 : 4);
+      List<Event> a = new ArrayList<>(events(random.nextInt(busy), now, 5));
+      a.addAll(events(random.nextInt(4) / 3, now + 900, 1000));
+      List<Event> b = events(random.nextInt(1 + busy / 3), now, 5);
+      if (random.nextInt(4) == 0) {
+        logged.leadWith(ahead);
+        ahead = logged.buildAhead();
+      }
+      logged.process(a, b, now, logged.isBehind ? NONE : now - delay);
+      trees.process(a, b, now, NONE);
+      assertThat(logged.isBehind || trees.isBehind || logged.output.equals(trees.output))
+          .as("epoch %d of %s", epoch, query)
+          .isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
+  void aLeaderThatHasBuiltAheadReadsOnlyTheChunksSince(String query) {
+    WindowShard logged = new WindowShard(query, true);
+    for (int now = 0; now < 20; now++) {
+      logged.process(events(100, now, 5), events(10, now, 5), now, NONE);
+    }
+    LeaderMemory ahead = logged.buildAhead();
+    logged.process(events(100, 20, 5), List.of(), 20, NONE);
+    logged.process(events(100, 21, 5), List.of(), 21, NONE);
+    logged.leadWith(ahead);
+    logged.limit(1 << 10, 1 << 30);
+    logged.readChunks = 0;
+    logged.process(events(1, 30, 1), List.of(), 22, NONE);
+
+    assertThat(logged.readChunks).isEqualTo(2);
+    assertThat(logged.isBehind).isFalse();
+  }
+
   /** With many keys and few rows, a round of cleaning lasts for several epochs. */
   @ParameterizedTest
   @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})

@@ -18,6 +18,8 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.dataflow.logged.IndexAhead;
+import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -32,6 +34,11 @@ import java.util.stream.IntStream;
 
 /** One window's operator on a shard of its own, whose epochs can be rolled back. */
 final class WindowShard implements ShardWriter {
+  /** Time passes only as chunks are read, and an epoch has time for one for so many of its bytes. */
+  private static final int BYTES_PER_CHUNK = 256;
+
+  private static final long CHUNK_NANOS = 5_000_000;
+
   final HeapShard shard = new HeapShard();
   final Map<ByteBuffer, Long> output = new HashMap<>();
   final OperatorNode.Windowing node;
@@ -50,7 +57,9 @@ final class WindowShard implements ShardWriter {
   private EpochScheduler scheduler;
   private WindowOperator trees;
   private LoggedWindow logged;
+  private LeaderMemory inherited;
   private long epoch;
+  private long epochNanos;
 
   WindowShard(String query, boolean isLogged) {
     this.isLogged = isLogged;
@@ -71,7 +80,8 @@ final class WindowShard implements ShardWriter {
 
   /** Goes on in another lane, with bounds for the work of an epoch and for a revision. */
   void limit(long stageBytes, long revisedBytes) {
-    scheduler = new EpochScheduler(stageBytes);
+    scheduler = new EpochScheduler(stageBytes, () -> readChunks * CHUNK_NANOS);
+    epochNanos = stageBytes / BYTES_PER_CHUNK * CHUNK_NANOS;
     trees =
         new WindowOperator(
             node.window(),
@@ -115,6 +125,7 @@ final class WindowShard implements ShardWriter {
     }
     boolean wasBehind = isBehind;
     undoing.add(new ArrayDeque<>(List.of(() -> isBehind = wasBehind)));
+    scheduler.beginEpoch(epochNanos);
     scheduler.enter();
     isBehind =
         isLogged
@@ -142,6 +153,20 @@ final class WindowShard implements ShardWriter {
       output.merge(key, weight, (a, b) -> a + b == 0 ? null : a + b);
       undoing.getLast().push(() -> output.merge(key, -weight, (a, b) -> a + b == 0 ? null : a + b));
     }
+  }
+
+  /** Builds an index as a follower would, from the log as it is now. */
+  LeaderMemory buildAhead() {
+    LeaderMemory memory = new LeaderMemory(new Budget(1L << 32));
+    IndexAhead index =
+        new IndexAhead(node.window(), node.input().key(), node.logged(), log, this, memory);
+    while (index.step()) {}
+    return memory;
+  }
+
+  /** Goes on with that in place of its own. */
+  void leadWith(LeaderMemory memory) {
+    inherited = memory;
   }
 
   void rollBack(int epochs) {
@@ -203,6 +228,6 @@ final class WindowShard implements ShardWriter {
 
   @Override
   public LeaderMemory openLeaderMemory(TableId table) {
-    return shard.openLeaderMemory(table);
+    return inherited == null ? shard.openLeaderMemory(table) : inherited.claim();
   }
 }

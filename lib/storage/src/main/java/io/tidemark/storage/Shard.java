@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ public interface Shard {
 
   /** Returns the writer of the open epoch, for the replica that leads. */
   ShardWriter writer();
+
+  /** Returns memory in which a follower may work something out for when it leads. */
+  LeaderMemory newLeaderMemory();
+
+  /**
+   * Makes such memory a table's, for the {@link #writer} to open. It is discarded if the replica
+   * already leads with one, or lacks the table. Safe from any thread.
+   */
+  void offerLeaderMemory(TableId table, LeaderMemory memory);
 
   /** Closes the open epoch, which becomes the head, and queues it for the disk. */
   Delta seal(Stamp stamp);

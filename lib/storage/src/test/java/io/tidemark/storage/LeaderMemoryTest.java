@@ -49,6 +49,41 @@ class LeaderMemoryTest extends StoreStory {
   }
 
   @Test
+  void whatAFollowerHasWorkedOutAheadLastsUntilItIsWithdrawnOrUsed() {
+    Shard leader = new TestNode(simulation, "b", ROOMY).store.create(0);
+    TestNode.transfer(shard(), leader, shard().head());
+    follow(leader, 2);
+    memory = offer();
+    follow(leader, 3);
+    assertThat(memory.content).isEqualTo("ahead");
+    memory.withdraw();
+    assertIsEmpty();
+
+    memory = offer();
+    try (LeaderMemory opened = shard().writer().openLeaderMemory(STOCK)) {
+      assertThat(opened).isSameAs(memory);
+    }
+    memory.withdraw();
+    assertThat(offer().content).as("a leader keeps its own").isNull();
+    assertThat(memory.content).isEqualTo("ahead");
+    follow(leader, 4);
+    assertIsEmpty();
+  }
+
+  private void follow(Shard leader, long epoch) {
+    Rows.put(leader, STOCK, "lamp", "" + epoch);
+    shard().apply(leader.seal(new Stamp(1, epoch)));
+  }
+
+  private LeaderMemory offer() {
+    LeaderMemory ahead = shard().newLeaderMemory();
+    ahead.allocate(BYTES);
+    ahead.content = "ahead";
+    shard().offerLeaderMemory(STOCK, ahead);
+    return ahead;
+  }
+
+  @Test
   void itGoesWithItsTable() {
     Stamp stamp = commit();
     node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], STOCK::equals));

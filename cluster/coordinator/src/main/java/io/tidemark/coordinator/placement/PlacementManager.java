@@ -25,6 +25,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import io.tidemark.plan.catalog.Catalog;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,6 +46,7 @@ public final class PlacementManager {
   private final ReliableWorkers trust;
   private final Weights weights;
   private final LeadMoves leads;
+  private final Heirs heirs;
   private final Reassignment rehoming;
   private final CatchingUpReplicas latecomers;
   private final SlowWorkers slow;
@@ -74,7 +77,8 @@ public final class PlacementManager {
       WorkerHeartbeats workers,
       LeavingNodes leavers,
       Formation formation,
-      Placement placement) {
+      Placement placement,
+      Supplier<Catalog> catalog) {
     clock = platform.clock();
     random = platform.newRandom();
     this.workers = workers;
@@ -84,6 +88,7 @@ public final class PlacementManager {
     weights = new Weights(placement.members());
     slow = new SlowWorkers(platform, workers, trust);
     leads = new LeadMoves(workers, leavers, trust, weights);
+    heirs = new Heirs(platform, catalog);
     rehoming = new Reassignment(clock, workers, leavers, trust);
     latecomers = new CatchingUpReplicas(clock, workers, trust);
     grownNanos = clock.nanos();
@@ -92,6 +97,10 @@ public final class PlacementManager {
 
   public CatchingUpReplicas latecomers() {
     return latecomers;
+  }
+
+  public Heirs heirs() {
+    return heirs;
   }
 
   public ReliableWorkers trust() {
@@ -147,6 +156,7 @@ public final class PlacementManager {
   public @Nullable Placement recover(Placement old, Stamp base) {
     obstacle = null;
     relied.clear();
+    heirs.forget();
     if (old.shards().isEmpty()) {
       return form(base);
     }
@@ -275,7 +285,13 @@ public final class PlacementManager {
         node -> workers.isUp(node) && workers.work(node, old.generation()) != null;
     List<ShardPlacement> moved =
         anyUnfit ? leads.replaceUnfit(old.shards(), ready, canLead) : old.shards();
-    return level && moved.equals(old.shards()) ? leads.level(old, ready, canLead) : moved;
+    if (!level && moved.equals(old.shards())) {
+      return moved;
+    }
+    return heirs.allow(
+        old.shards(),
+        moved.equals(old.shards()) ? leads.level(old, ready, canLead) : moved,
+        node -> workers.isUp(node) && !trust.isLeftOut(node));
   }
 
   private Predicate<NodeId> holds(Function<NodeId, BitSet> holdings, int shard, long epoch) {

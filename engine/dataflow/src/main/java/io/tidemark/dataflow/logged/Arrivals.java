@@ -5,9 +5,9 @@ import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Some rows, taken apart, and in one group for each partition. It belongs to one lane. */
 final class Arrivals {
@@ -66,7 +66,7 @@ final class Arrivals {
       int at = rows.starts[row] + keyLengths[row];
       boolean isNull = isNullAt(data, at);
       fit &= !isNull && keyLengths[row] <= RowList.MAX_KEY_BYTES;
-      hashes[row] = (int) Hashing.hash(data, rows.starts[row], keyLengths[row]);
+      hashes[row] = Cells.hashOf(data, rows.starts[row], keyLengths[row]);
       times[row] = isNull ? Long.MAX_VALUE : Varints.read(data, at);
       restStarts[row] = isNull ? at + 1 : Varints.skip(data, at);
     }
@@ -77,6 +77,12 @@ final class Arrivals {
       }
     }
     return fit;
+  }
+
+  /** Returns how many partitions the rows have, if those of each are together. */
+  int countKeys() {
+    return (int)
+        IntStream.range(0, rows.size).filter(row -> row == 0 || hashes[row] != hashes[row - 1]).count();
   }
 
   /** Adds a row to those of a chunk with this latest time. */

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.logged;
 
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.codec.Hashing;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
@@ -46,6 +47,10 @@ final class Cells {
 
   int size() {
     return size;
+  }
+
+  static int hashOf(byte[] data, int keyAt, int keyLength) {
+    return (int) Hashing.hash(data, keyAt, keyLength);
   }
 
   static int hash(long cell) {

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.logged.Chunks.Label;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.Hashing;
+import io.tidemark.storage.ShardReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,7 @@ final class ChunkLog {
 
   private static final byte HEADER = 0;
   private static final int HEADER_BYTES =
-      2 + 12 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
+      2 + 11 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
   private static final List<Home> HOMES = List.of(Home.values());
 
   /** Where a shard's rows are. While they are on their way, input waits unless an index is left. */
@@ -39,6 +39,9 @@ final class ChunkLog {
   /** A hash of all rows that were ever given, which tells whether an index goes with this log. */
   long token;
 
+  /** About how many partitions an index of it has. */
+  long keys;
+
   long horizon;
   final Chunks.Queue recent;
 
@@ -49,13 +52,11 @@ final class ChunkLog {
   long lastRipeMicros;
 
   Chunks.Queue base;
-  long baseKeys;
   long baseRows;
 
   /** During a {@linkplain LogCleaner round} the base to be, and otherwise chunks to delete. */
   Chunks.Queue spare;
 
-  long spareKeys;
   long spareRows;
 
   /** The hash up to which the round has come, and the horizon that it leads to. */
@@ -91,7 +92,17 @@ final class ChunkLog {
 
   /** Turns to a shard, and returns whether anything is stored there. */
   boolean open(ShardWriter shard) {
-    chunks.open(shard);
+    chunks.open(shard, shard);
+    return readHeader();
+  }
+
+  /** Does the same for one that is not to be changed. */
+  boolean read(ShardReader shard) {
+    chunks.open(shard, null);
+    return readHeader();
+  }
+
+  private boolean readHeader() {
     stored.clear();
     chunks.get(HEADER, 0, stored);
     boolean exists = !stored.isNull(0);
@@ -102,9 +113,8 @@ final class ChunkLog {
     rowsSinceRound = in.getLong();
     roundHash = in.getLong() + NO_ROUND;
     roundHorizon = in.getLong();
-    baseKeys = in.getLong();
+    keys = in.getLong();
     baseRows = in.getLong();
-    spareKeys = in.getLong();
     spareRows = in.getLong();
     movedMicros = in.getLong();
     stayMicros = in.getLong();
@@ -124,7 +134,7 @@ final class ChunkLog {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + cursor.length);
     out.putLong(token).putLong(horizon ^ Long.MIN_VALUE).putLong(lastRipeMicros ^ Long.MIN_VALUE);
     out.putLong(rowsSinceRound).putLong(roundHash - NO_ROUND).putLong(roundHorizon);
-    out.putLong(baseKeys).putLong(baseRows).putLong(spareKeys).putLong(spareRows);
+    out.putLong(keys).putLong(baseRows).putLong(spareRows);
     out.putLong(movedMicros).putLong(stayMicros);
     firstLabel.write(out);
     recent.save(out);
@@ -153,20 +163,19 @@ final class ChunkLog {
     chunks.flush();
   }
 
-  /** Takes note of strings that are new to the log. */
-  void count(StringList strings, Label label) {
-    token =
-        0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29)
-            + label.latestMicros()
-            + Hashing.hash(strings.data, 0, strings.used);
+  /** Adds strings that are new to the log to the base. */
+  void addBase(StringList strings, Label label) {
+    token = base.add(strings, label, token);
     rowsSinceRound += strings.count;
+    baseRows += strings.count;
   }
 
   void addRecent(StringList rows, Label label) {
     if (rows.count > 0) {
       firstLabel = recent.isEmpty() ? label : firstLabel;
       lastRipeMicros = Math.max(lastRipeMicros, label.ripeMicros());
-      recent.add(rows, label);
+      token = recent.add(rows, label, token);
+      rowsSinceRound += label.content() == Chunks.Content.ROWS ? rows.count : 0;
     }
   }
 
@@ -182,7 +191,6 @@ final class ChunkLog {
     Chunks.Queue old = base;
     base = spare;
     spare = old;
-    baseKeys = spareKeys;
     baseRows = spareRows;
     horizon = Math.max(horizon, roundHorizon);
     roundHash = NO_ROUND;

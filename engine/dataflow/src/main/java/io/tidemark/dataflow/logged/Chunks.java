@@ -2,15 +2,19 @@ package io.tidemark.dataflow.logged;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.codec.Varints;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.storage.memory.Native;
+import io.tidemark.types.codec.Hashing;
+import java.util.List;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,31 +27,49 @@ final class Chunks {
   private final TableId table;
   private final Records gets = new Records();
   private final Records puts = new Records();
-  private @Nullable ShardWriter state;
+  private @Nullable ShardReader reader;
+  private @Nullable ShardWriter writer;
+
+  /** What a chunk's strings are. */
+  enum Content {
+    ROWS,
+    CARRIES,
+    /** Rows that an earlier chunk had. */
+    REPEATED_ROWS
+  }
 
   /**
    * What can be told of a chunk without looking at its rows.
    *
    * @param ripeMicros the chunk may go once the log's horizon is beyond this
    * @param latestMicros no row's time is later
-   * @param hasCarries whether its strings are {@link Carries}, and no rows
    */
-  record Label(long ripeMicros, long latestMicros, boolean hasCarries) {
+  record Label(long ripeMicros, long latestMicros, Content content) {
     static final int BYTES = 2 * Long.BYTES + 1;
-    static final Label PLAIN = new Label(0, 0, false);
-    static final Label CARRIES = new Label(0, 0, true);
+    static final Label PLAIN = new Label(0, 0, Content.ROWS);
+    static final Label CARRIES = new Label(0, 0, Content.CARRIES);
+
+    private static final List<Content> CONTENTS = List.of(Content.values());
 
     /** Returns that of a base's rows, which all lie before a horizon. */
     static Label before(long horizon) {
-      return new Label(horizon, horizon, false);
+      return new Label(horizon, horizon, Content.ROWS);
     }
 
     static Label read(ByteBuffer in) {
-      return new Label(in.getLong(), in.getLong(), in.get() != 0);
+      return new Label(in.getLong(), in.getLong(), CONTENTS.get(in.get()));
+    }
+
+    boolean hasCarries() {
+      return content == Content.CARRIES;
+    }
+
+    Label repeated() {
+      return new Label(ripeMicros, latestMicros, Content.REPEATED_ROWS);
     }
 
     void write(ByteBuffer out) {
-      out.putLong(ripeMicros).putLong(latestMicros).put((byte) (hasCarries ? 1 : 0));
+      out.putLong(ripeMicros).putLong(latestMicros).put((byte) CONTENTS.indexOf(content));
     }
   }
 
@@ -77,13 +99,21 @@ final class Chunks {
 
     /** Appends strings in as many chunks as they need. */
     void add(StringList strings, Label label) {
+      var _ = add(strings, label, 0);
+    }
+
+    /** Does the same, and returns what those make of a {@linkplain ChunkLog#token token}. */
+    long add(StringList strings, Label label, long tokenBefore) {
+      long token = tokenBefore;
       for (int from = 0, to; from < strings.used; from = to) {
         to = strings.used - from <= CHUNK_BYTES ? strings.used : from;
         while (to < strings.used && to - from < CHUNK_BYTES) {
           to = strings.skip(to);
         }
         addChunk(strings.data, from, to, label);
+        token = tokenAfter(token, label, strings.data, from, to);
       }
+      return token;
     }
 
     void addChunk(byte[] data, int from, int to, Label label) {
@@ -108,7 +138,7 @@ final class Chunks {
       if (chunks.isNull(chunks.size - 1)) {
         throw new InvariantViolation("%s lacks chunk %d of %d".formatted(table, number, name));
       }
-      return Label.read(ByteBuffer.wrap(chunks.data, chunks.starts[chunks.size - 1], Label.BYTES));
+      return page.label();
     }
 
     void dropFirst() {
@@ -120,7 +150,7 @@ final class Chunks {
   static final class Page {
     private final BytesVector chunks = new BytesVector();
     final BytesVector strings = new BytesVector();
-    private long[] latest = {};
+    private long latest;
 
     void clear() {
       chunks.clear();
@@ -131,20 +161,48 @@ final class Chunks {
       return chunks.used;
     }
 
+    /** Returns the address of a copy of its only chunk. */
+    long copyTo(LeaderMemory memory) {
+      long address = memory.allocate(NativeWords.padded(bytes()));
+      NativeWords.store(chunks.data, chunks.starts[0], bytes(), address);
+      return address;
+    }
+
+    /** Reads such a copy, in place of all other chunks. */
+    Label load(long address, int bytes) {
+      clear();
+      chunks.reserveBytes(bytes);
+      Native.load(address, chunks.data, 0, bytes);
+      chunks.addWritten(bytes);
+      return label();
+    }
+
+    /** Returns that of the chunk that was read last. */
+    private Label label() {
+      return Label.read(ByteBuffer.wrap(chunks.data, chunks.starts[chunks.size - 1], Label.BYTES));
+    }
+
+    /** Returns what its only chunk makes of a token. */
+    long tokenAfter(long token) {
+      int start = chunks.starts[0];
+      return Chunks.tokenAfter(token, label(), chunks.data, start + Label.BYTES, start + bytes());
+    }
+
     /** Adds the strings of the chunk that was read last. */
     void accept() {
       int start = chunks.starts[chunks.size - 1];
       int end = start + chunks.lengths[chunks.size - 1];
-      int first = strings.size;
       StringList.split(chunks.data, start + Label.BYTES, end, strings);
-      latest = Scratch.atLeast(latest, strings.size);
-      Label label = Label.read(ByteBuffer.wrap(chunks.data, start, Label.BYTES));
-      Arrays.fill(latest, first, strings.size, label.latestMicros);
+      latest = label().latestMicros;
     }
 
-    /** Returns the rows from a time on, if the strings are {@link PackedRows}. */
+    /** Returns the rows from a time on, if the strings are one chunk's {@link PackedRows}. */
     BytesVector rows(Shape shape, long fromMicros) {
-      return PackedRows.unpack(shape.partition, strings, row -> latest[row], fromMicros);
+      return PackedRows.unpack(shape.partition, strings, latest, fromMicros);
+    }
+
+    void dealRows(Shape shape, long fromMicros, PackedRows.Places places) {
+      PackedRows.unpack(shape.partition, strings, latest, fromMicros, places);
     }
   }
 
@@ -152,15 +210,17 @@ final class Chunks {
     this.table = table;
   }
 
-  void open(ShardWriter shard) {
-    state = shard;
+  /** Turns to a shard. One that is only read has no writer. */
+  void open(ShardReader from, @Nullable ShardWriter to) {
+    reader = from;
+    writer = to;
     puts.clear();
   }
 
   void get(byte name, long number, BytesVector into) {
     gets.clear();
     addKey(gets.keys, name, number);
-    requireNonNull(state).get(table, gets.keys, into);
+    requireNonNull(reader).get(table, gets.keys, into);
   }
 
   /** Sets or deletes a value by the next {@link #flush}. */
@@ -175,9 +235,17 @@ final class Chunks {
 
   void flush() {
     if (puts.size() > 0) {
-      requireNonNull(state).put(table, puts.keys, puts.values);
+      requireNonNull(writer).put(table, puts.keys, puts.values);
       puts.clear();
     }
+  }
+
+  private static long tokenAfter(long token, Label label, byte[] data, int from, int to) {
+    return label.content == Content.REPEATED_ROWS
+        ? token
+        : 0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29)
+            + label.latestMicros
+            + Hashing.hash(data, from, to - from);
   }
 
   private static void addKey(BytesVector keys, byte name, long number) {

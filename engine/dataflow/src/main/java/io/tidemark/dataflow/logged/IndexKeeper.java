@@ -2,6 +2,7 @@ package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.logged.ChunkLog.Home;
+import io.tidemark.dataflow.logged.Chunks.Label;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * index is built from the chunks. It belongs to one lane.
  */
 record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) {
-  private static final int STEP_BYTES = 4 * Chunks.CHUNK_BYTES;
-
   /**
    * Returns an index that goes with the log, but may not be complete. A move to the trees uses the
    * chunks up, so then there is one only if it was complete before.
@@ -21,7 +20,7 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
     if (memory.content instanceof WindowIndex index
         && (log.home == Home.LOG || (log.home == Home.TO_TREES && index.isComplete()))
         && !index.isChanging
-        && catchUp(index)) {
+        && (index.isAhead ? goForward(index, memory) : catchUp(index))) {
       return index;
     }
     memory.clear();
@@ -53,20 +52,59 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
     return isSound;
   }
 
+  /** Adds the chunks since an index was built. The token proves that they are all that it lacks. */
+  private boolean goForward(WindowIndex index, LeaderMemory memory) {
+    index.isAhead = false;
+    if (log.home != Home.LOG || index.origin.end() < log.recent.first) {
+      return false;
+    }
+    index.isChanging = true;
+    Chunks.Page page = new Chunks.Page();
+    HashRanges ranges = rangesOf(index, memory);
+    for (long number = index.origin.end(); number < log.recent.end; number++) {
+      page.clear();
+      Label label = log.recent.read(number, page);
+      index.token = page.tokenAfter(index.token);
+      if (label.content() == Chunks.Content.ROWS) {
+        // What lies before the horizon is now in a base that the index has not read.
+        addRecent(label, page, Long.MIN_VALUE, ranges);
+      }
+    }
+    boolean isSound = index.token == log.token && ranges.finish();
+    index.foldUpTo(log);
+    return isSound;
+  }
+
+  HashRanges rangesOf(WindowIndex index, LeaderMemory memory) {
+    return new HashRanges(rows -> !isExhausted(memory) && indexer.restore(index, rows));
+  }
+
   /** Reads chunks into an index while there is time, and returns false if it cannot take them. */
   boolean build(WindowIndex index, LeaderMemory memory, TurnBudget budget) {
     if (index.isComplete()) {
       return true;
     }
+    budget.beginTurn();
+    // It gives no output, so only the time ends its turn.
+    budget.countInput(1);
+    if (!budget.isLeft()) {
+      return true;
+    }
+    // Rows come in the order of the hashes, which would crowd one end of a growing table.
+    index.cells.reserve(Math.max(0, log.keys - index.cells.size()));
     Chunks.Page page = new Chunks.Page();
-    for (budget.beginTurn(); !index.isComplete() && budget.isLeft(); ) {
+    HashRanges ranges = rangesOf(index, memory);
+    do {
       page.clear();
-      if (isExhausted(memory) || !readSome(index, page)) {
+      if (index.nextBase == log.base.end) {
+        addRecent(log.recent.read(index.nextRecent++, page), page, log.horizon, ranges);
+      } else if (isExhausted(memory) || !addBase(index, log.base.read(index.nextBase++, page), page)) {
         return false;
       }
-      budget.pay((long) Long.BYTES * page.strings.size);
-    }
-    return true;
+    } while (budget.pay(0) && !index.isComplete());
+    boolean areTaken = ranges.finish();
+    budget.pay(0);
+    return areTaken;
   }
 
   /** Returns whether an index could take some rows and carries. The memory is left empty. */
@@ -81,21 +119,19 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
     }
   }
 
-  private boolean readSome(WindowIndex index, Chunks.Page page) {
-    if (index.nextBase < log.base.end) {
-      // The base is in the order of the hashes, which would crowd one end of a growing table.
-      index.cells.reserve(Math.max(0, log.baseKeys - index.cells.size()));
-      boolean hasCarries = log.base.read(index.nextBase++, page).hasCarries();
+  /** Adds the chunk of a base that a page has just read, and returns whether it could. */
+  boolean addBase(WindowIndex index, Label label, Chunks.Page page) {
+    page.accept();
+    return label.hasCarries()
+        ? carries.restore(index, page.strings)
+        : indexer.restore(index, page.rows(shape, Long.MIN_VALUE));
+  }
+
+  /** Deals out the rows from a time on of the recent chunk that a page has just read. */
+  void addRecent(Label label, Chunks.Page page, long fromMicros, HashRanges ranges) {
+    if (label.latestMicros() >= fromMicros) {
       page.accept();
-      return hasCarries
-          ? carries.restore(index, page.strings)
-          : indexer.restore(index, page.rows(shape, Long.MIN_VALUE));
+      page.dealRows(shape, fromMicros, ranges::of);
     }
-    while (!index.isComplete() && page.bytes() < STEP_BYTES) {
-      if (log.recent.read(index.nextRecent++, page).latestMicros() >= log.horizon) {
-        page.accept();
-      }
-    }
-    return indexer.restore(index, page.rows(shape, log.horizon));
   }
 }

@@ -45,7 +45,7 @@ final class LogCleaner {
   /** Returns the label of rows, given their latest time and one that is known to be no outlier. */
   static Label labelOf(long latest, long usual) {
     long ripe = Math.min(latest, LongMath.saturatedAdd(usual, PATIENCE_MICROS));
-    return new Label(ripe, latest, false);
+    return new Label(ripe, latest, Chunks.Content.ROWS);
   }
 
   void clean(ChunkLog log, WindowIndex index, int newRows, TurnBudget budget) {
@@ -96,7 +96,6 @@ final class LogCleaner {
   private void beginRound(ChunkLog log, WindowIndex index, long horizon) {
     log.roundHash = 0;
     log.roundHorizon = Math.max(horizon, index.foldedMicros);
-    log.spareKeys = 0;
     log.spareRows = 0;
     log.rowsSinceRound = 0;
     index.foldUpTo(log);
@@ -135,9 +134,7 @@ final class LogCleaner {
         kept.clear();
       }
     }
-    int rows = end - list.head + (carries.add(list, index.scales) ? 1 : 0);
-    log.spareKeys += rows > 0 ? 1 : 0;
-    log.spareRows += rows;
+    log.spareRows += end - list.head + (carries.add(list, index.scales) ? 1 : 0);
   }
 
   private void dropChunks(ChunkLog log, WindowIndex index, int freeChunks, TurnBudget budget) {
@@ -170,6 +167,6 @@ final class LogCleaner {
       arrivals.pack(each, log.firstLabel.latestMicros(), kept);
     }
     long usual = Math.max(index.watermark, log.horizon);
-    log.addRecent(kept, labelOf(log.firstLabel.latestMicros(), usual));
+    log.addRecent(kept, labelOf(log.firstLabel.latestMicros(), usual).repeated());
   }
 }

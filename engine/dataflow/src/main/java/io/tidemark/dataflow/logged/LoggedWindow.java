@@ -57,6 +57,7 @@ public final class LoggedWindow {
   private final Records step = new Records();
   private final StringList added = new StringList();
   private int[] chosen = {};
+  private boolean isBuilding;
 
   /**
    * One call for one shard.
@@ -106,6 +107,7 @@ public final class LoggedWindow {
 
   /** Takes some new rows, and returns whether results are still owed. */
   public boolean process(Records input, Turn turn) {
+    isBuilding = false;
     if (!log.open(turn.state) && input.size() == 0) {
       return false;
     }
@@ -119,6 +121,11 @@ public final class LoggedWindow {
     }
     log.close();
     return log.hasWaiting() || (log.home == Home.TREES && log.treesAreBehind);
+  }
+
+  /** Returns whether the last call has left an index unfinished. */
+  public boolean isBuilding() {
+    return isBuilding;
   }
 
   private void run(Records input, int turnRows, Turn turn, LeaderMemory memory) {
@@ -161,6 +168,7 @@ public final class LoggedWindow {
       giveUp(index, turn);
     }
     if (index.isGivenUp || !index.isComplete()) {
+      isBuilding = !index.isGivenUp;
       putOff(input, 0);
       index.isChanging = false;
       return;
@@ -176,6 +184,7 @@ public final class LoggedWindow {
     }
     if (log.home == Home.LOG) {
       cleaner.clean(log, index, rows, cleaning);
+      log.keys = index.cells.size();
     }
     index.isChanging = false;
   }
@@ -279,7 +288,6 @@ public final class LoggedWindow {
         arrivals.pack(arrivals.order[i], latest, added);
       }
       Chunks.Label label = LogCleaner.labelOf(latest, Math.max(earliest, index.watermark));
-      log.count(added, label);
       log.addRecent(added, label);
       index.remember(added, latest, log.token);
     }

@@ -86,7 +86,7 @@ record Moves(
         && suitsAnIndex(turn, memory, keeper)) {
       log.home = Home.TO_LOG;
       log.cursor = new byte[0];
-      log.baseKeys = 0;
+      log.keys = 0;
       log.baseRows = 0;
     }
   }
@@ -176,7 +176,7 @@ record Moves(
     BytesVector rows = new BytesVector();
     List<Prefix> prefixes = new ArrayList<>();
     byte[] cursor = trees.contents().take(log.cursor, turn.state(), rows, prefixes);
-    addToBase(carriesOf(prefixes), Label.CARRIES);
+    log.addBase(carriesOf(prefixes), Label.CARRIES);
     StringList early = new StringList();
     StringList recent = new StringList();
     var _ = arrivals.read(rows);
@@ -185,9 +185,9 @@ record Moves(
       boolean isEarly = arrivals.times[row] < log.horizon;
       arrivals.pack(row, isEarly ? log.horizon : latest, isEarly ? early : recent);
     }
-    addToBase(early, Label.before(log.horizon));
+    log.keys += arrivals.countKeys();
+    log.addBase(early, Label.before(log.horizon));
     Label label = LogCleaner.labelOf(latest, turn.watermark());
-    log.count(recent, label);
     log.addRecent(recent, label);
     budget.pay(TurnBudget.ROW_OVERHEAD_BYTES + TurnBudget.bytesOf(rows));
     log.cursor = cursor == null ? new byte[0] : cursor;
@@ -195,11 +195,5 @@ record Moves(
       log.home = Home.LOG;
       log.movedMicros = turn.timeMicros();
     }
-  }
-
-  private void addToBase(StringList strings, Label label) {
-    log.count(strings, label);
-    log.base.add(strings, label);
-    log.baseRows += strings.count;
   }
 }

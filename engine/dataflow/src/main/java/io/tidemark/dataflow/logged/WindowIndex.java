@@ -47,6 +47,9 @@ final class WindowIndex {
   /** Whether it has met what it cannot take, and is to be freed. */
   boolean isGivenUp;
 
+  /** Whether it was {@linkplain IndexAhead built ahead}, and lacks the chunks since. */
+  boolean isAhead;
+
   /** The chunks from which it is built, and the first of each queue that it still lacks. */
   final Origin origin;
 
@@ -125,7 +128,7 @@ final class WindowIndex {
     token = step.tokenBefore;
     BytesVector packed = new BytesVector();
     StringList.split(rows, 0, rows.length, packed);
-    return PackedRows.unpack(shape.partition, packed, _ -> step.latest, Long.MIN_VALUE);
+    return PackedRows.unpack(shape.partition, packed, step.latest, Long.MIN_VALUE);
   }
 
   /** Gives back memory if little of it is in use. */

@@ -76,6 +76,10 @@ public final class WindowRunner implements NodeRunner {
                     turn.timeMicros(),
                     watermark,
                     activeRoutes::publish));
-    lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
+    if (isBehind && logged != null && logged.isBuilding()) {
+      lag.noteExcused(wasBehind, turn.timeMicros(), turn.state());
+    } else {
+      lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
+    }
   }
 }

@@ -49,6 +49,20 @@ public final class Lag {
     long before = read(table, state);
     long since = Math.max(1, before == 0 ? nowMicros : Math.min(nowMicros, before >> 1));
     long after = isBehind ? 2 * since + (nowMicros - since >= PATIENCE_MICROS ? 1 : 0) : 0;
+    change(wasBehind, before, after, state);
+  }
+
+  /**
+   * Ends a turn whose work waits for something that less input would not hasten. That time does not
+   * count, since it would leave the view behind for longer, or hold up its sources.
+   */
+  public void noteExcused(boolean wasBehind, long nowMicros, ShardWriter state) {
+    long before = read(table, state);
+    change(wasBehind, before, (before & 1) == 0 ? 2 * Math.max(1, nowMicros) : before, state);
+  }
+
+  private void change(boolean wasBehind, long before, long after, ShardWriter state) {
+    boolean isBehind = after != 0;
     if (after != before) {
       BytesVector value = new BytesVector();
       Counts.append(value, after);

@@ -19,6 +19,7 @@ public final class LeaderMemory implements AutoCloseable {
   private volatile long heldBytes;
   private boolean isOpen;
   private boolean isDiscarded;
+  private boolean isClaimed;
 
   /** What knows the meaning of the blocks. It goes with them. */
   public @Nullable Object content;
@@ -46,6 +47,19 @@ public final class LeaderMemory implements AutoCloseable {
     isDiscarded = true;
     if (!isOpen) {
       clear();
+    }
+  }
+
+  /** Opens it for the shard's leader, from whom it can no longer be {@link #withdraw withdrawn}. */
+  public synchronized LeaderMemory claim() {
+    isClaimed = true;
+    return open();
+  }
+
+  /** Discards what a follower has worked out ahead, unless it has since used that as the leader. */
+  public synchronized void withdraw() {
+    if (!isClaimed) {
+      discard();
     }
   }
 

@@ -9,6 +9,8 @@ import io.tidemark.storage.shard.DeltaFilter;
 import io.tidemark.storage.shard.EpochState;
 import io.tidemark.storage.shard.Horizon;
 import io.tidemark.storage.shard.ShardState;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -71,6 +73,16 @@ final class NodeShard implements Shard {
   @Override
   public ShardWriter writer() {
     return replica.state.writer();
+  }
+
+  @Override
+  public LeaderMemory newLeaderMemory() {
+    return replica.state.newLeaderMemory();
+  }
+
+  @Override
+  public void offerLeaderMemory(TableId table, LeaderMemory memory) {
+    replica.state.offerLeaderMemory(table, memory);
   }
 
   @Override

@@ -152,9 +152,25 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
       Table table = tables.findOrCreate(id);
       if (table.leaderMemory == null) {
         table.leaderMemory = new LeaderMemory(budget);
-        hasLeaderMemory = true;
       }
-      return table.leaderMemory.open();
+      hasLeaderMemory = true;
+      return table.leaderMemory.claim();
+    }
+  }
+
+  LeaderMemory newLeaderMemory() {
+    return new LeaderMemory(budget);
+  }
+
+  void offerLeaderMemory(TableId id, LeaderMemory memory) {
+    synchronized (tables) {
+      Table table = tables.find(id);
+      if (table == null || (hasLeaderMemory && table.leaderMemory != null)) {
+        memory.discard();
+      } else {
+        table.discardLeaderMemory();
+        table.leaderMemory = memory;
+      }
     }
   }
 

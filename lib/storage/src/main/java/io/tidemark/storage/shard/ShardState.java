@@ -8,6 +8,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Row;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
 import java.util.HashMap;
@@ -97,6 +98,14 @@ public final class ShardState {
 
   public ShardWriter writer() {
     return open;
+  }
+
+  public LeaderMemory newLeaderMemory() {
+    return open.newLeaderMemory();
+  }
+
+  public void offerLeaderMemory(TableId table, LeaderMemory memory) {
+    open.offerLeaderMemory(table, memory);
   }
 
   /** Has reads of all other tables fail, rather than find them empty. */
