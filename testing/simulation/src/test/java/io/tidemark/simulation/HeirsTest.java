@@ -1,0 +1,103 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.ToCoordinator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A planned move of leads waits, for a while, until the new leaders have their indexes. */
+class HeirsTest {
+  private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final int KEYS = 40;
+  private static final String WINDOW =
+      """
+      CREATE MATERIALIZED VIEW v WITH (late_events = 'skip') AS SELECT count(*), sum(amount - previous)
+      FROM (SELECT amount, lag(amount) OVER (PARTITION BY id ORDER BY ts) AS previous FROM orders) AS steps
+      """;
+
+  private final EventLog log = new EventLog(1);
+  private final Payments cluster =
+      new Payments(SimulatedCluster.Shape.small(4), Map.of("orders", log));
+  private boolean areAnswersLost;
+  private long sent;
+
+  HeirsTest() {
+    cluster.runAndWait(
+        """
+        CREATE SOURCE orders (id BIGINT, ts TIMESTAMPTZ, amount BIGINT, WATERMARK FOR ts AS ts - INTERVAL '1 second')
+        WITH (connector = 'simulated')
+        """);
+    cluster
+        .simulation
+        .network()
+        .dropIf(sent -> areAnswersLost && sent.message() instanceof ToCoordinator.LeadsPrepared);
+  }
+
+  @Test
+  void aNodeThatStopsLeadsUntilItsHeirsArePreparedAndSoDoTheyOnItsReturn() {
+    cluster.runAndWait(WINDOW);
+    load(3);
+    areAnswersLost = true;
+    cluster.cluster.stop(cluster.node(3));
+    load(3);
+    assertThat(leads()).isTrue();
+
+    areAnswersLost = false;
+    for (int step = 0; step < 10 && leads(); step++) {
+      step();
+    }
+    assertThat(leads()).isFalse();
+    load(25);
+    assertThat(leads()).isTrue();
+    assertIsRight();
+  }
+
+  @Test
+  void itWaitsNoLongerThanItMayTakeToStop() {
+    cluster.runAndWait(WINDOW);
+    load(3);
+    areAnswersLost = true;
+    cluster.cluster.stop(cluster.node(3));
+    load(7);
+
+    assertThat(leads()).isFalse();
+    assertThat(cluster.query("SELECT * FROM tidemark.incidents")).isEmpty();
+    assertIsRight();
+  }
+
+  @Test
+  void withoutWindowsNothingIsAwaited() {
+    cluster.runAndWait("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM orders");
+    areAnswersLost = true;
+    cluster.cluster.stop(cluster.node(3));
+    load(1);
+
+    assertThat(leads()).isFalse();
+  }
+
+  private boolean leads() {
+    return cluster.nodesWhere("name = 'n3' AND shards_led > 0").length > 0;
+  }
+
+  private void assertIsRight() {
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.query("TABLE v")).containsExactly(sent + " " + (sent - KEYS) * KEYS);
+  }
+
+  private void load(int seconds) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      step();
+    }
+  }
+
+  private void step() {
+    for (int i = 0; i < 10; i++, sent++) {
+      long millis = START_MILLIS + 10 * sent;
+      log.append(0, millis, sent % KEYS, millis * 1000, sent);
+    }
+    cluster.simulation.runFor(Duration.ofMillis(100));
+  }
+}
