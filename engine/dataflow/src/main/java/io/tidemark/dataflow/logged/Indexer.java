@@ -40,6 +40,11 @@ final class Indexer {
    * list would be too long, or the revised results would take more than so many bytes.
    */
   boolean add(WindowIndex index, int group, long maxRevisedBytes) {
+    if (!shape.reach.looksAhead() && append(index, group)) {
+      results.reset();
+      results.add(list, list.end - 1);
+      return true;
+    }
     if (!prepare(index, group) || !findChanged(group, maxRevisedBytes)) {
       return false;
     }
@@ -76,6 +81,9 @@ final class Indexer {
     arrivals.arrange();
     for (int group = 0; group < arrivals.groupCount; group++) {
       fetch(group);
+      if (append(index, group)) {
+        continue;
+      }
       if (!prepare(index, group)) {
         return false;
       }
@@ -91,6 +99,31 @@ final class Indexer {
     }
   }
 
+  /** Adds a group if it is one row that comes after all others, as most do, and says so. */
+  private boolean append(WindowIndex index, int group) {
+    int from = arrivals.firsts[group];
+    if (arrivals.firsts[group + 1] != from + 1) {
+      return false;
+    }
+    int row = arrivals.order[from];
+    long time = arrivals.times[row];
+    int restLength = arrivals.restLength(row);
+    int restBytes = RowList.roomFor(restLength);
+    list.open(arrivals.blocks[group]);
+    if ((list.end > list.head && list.time(list.end - 1) >= time)
+        || (!list.hasRoom(1, restBytes) && !makeRoom(index, group, 1, restBytes))) {
+      return false;
+    }
+    int place = list.end++;
+    list.write(place, time, arrivals.rows.data, arrivals.restStarts[row], restLength);
+    if (shape.measures.words() > 0) {
+      shape.measures.write(list, place, arrivals.terms, row);
+      shape.measures.sumUp(list, place);
+    }
+    list.close();
+    return true;
+  }
+
   /** Opens a group's list, makes room in it, and finds the {@link #places}. */
   private boolean prepare(WindowIndex index, int group) {
     int from = arrivals.firsts[group];
@@ -100,11 +133,8 @@ final class Indexer {
       restBytes += RowList.roomFor(arrivals.restLength(arrivals.order[i]));
     }
     list.open(arrivals.blocks[group]);
-    if (!list.hasRoom(count, restBytes)) {
-      shape.reach.trim(list, index.keptMicros());
-      if (!move(index, group, count, restBytes)) {
-        return false;
-      }
+    if (!list.hasRoom(count, restBytes) && !makeRoom(index, group, count, restBytes)) {
+      return false;
     }
     if (count > 1) {
       arrivals.sort(group);
@@ -114,6 +144,11 @@ final class Indexer {
       places[i] = placeOf(arrivals.order[from + i], i == 0 ? list.end : places[i - 1]);
     }
     return true;
+  }
+
+  private boolean makeRoom(WindowIndex index, int group, int rows, long restBytes) {
+    shape.reach.trim(list, index.keptMicros());
+    return move(index, group, rows, restBytes);
   }
 
   private boolean move(WindowIndex index, int group, int moreRows, long moreRestBytes) {

@@ -243,7 +243,9 @@ public final class LoggedWindow {
       if (copies < 0 || copies > MAX_COPIES || copies * input.keys.lengths[row] > STEP_BYTES) {
         break;
       }
-      chosen = Scratch.atLeast(chosen, count + (int) copies);
+      if (count + copies > chosen.length) {
+        chosen = Scratch.atLeast(chosen, count + (int) copies);
+      }
       for (int copy = 0; copy < copies; copy++) {
         chosen[count++] = row;
       }

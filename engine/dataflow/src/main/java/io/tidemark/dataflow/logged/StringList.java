@@ -28,7 +28,10 @@ final class StringList {
   /** Adds a row in its {@linkplain PackedRows packed form}, given the code of its time. */
   void addPacked(BytesVector rows, int row, int keyLength, long code, int restAt) {
     int restLength = rows.starts[row] + rows.lengths[row] - restAt;
-    data = Scratch.atLeast(data, used + 2 * Varint.MAX_BYTES + rows.lengths[row] + Words.SLACK);
+    int room = used + 2 * Varint.MAX_BYTES + rows.lengths[row] + Words.SLACK;
+    if (room > data.length) {
+      data = Scratch.atLeast(data, room);
+    }
     int codeLength = Varint.write(data, used, code) - used;
     used = Varint.write(data, used, keyLength + codeLength + restLength);
     Words.copy(rows.data, rows.starts[row], data, used, keyLength);

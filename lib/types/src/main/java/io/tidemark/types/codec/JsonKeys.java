@@ -70,7 +70,7 @@ final class JsonKeys {
         string.clear();
         string.add(value.text());
         data[at] = STRING;
-        at = TextKeys.write(string, 0, data, at + 1);
+        at = TextKeys.writeAny(string, 0, data, at + 1);
       }
       case NUMBER -> {
         number.clear();

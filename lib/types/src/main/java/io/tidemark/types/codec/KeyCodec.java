@@ -69,7 +69,7 @@ public final class KeyCodec extends TupleCodec {
       return Varints.MAX_BYTES;
     }
     if (column instanceof BytesVector bytes) {
-      return 2 * bytes.lengths[row] + 1;
+      return TextKeys.maxBytes(bytes.lengths[row]);
     }
     if (column instanceof DecimalVector decimals) {
       return NumericKeys.maxBytes(decimals, row);
@@ -97,6 +97,17 @@ public final class KeyCodec extends TupleCodec {
       invert(data, at, end);
     }
     return end;
+  }
+
+  @Override
+  int writeUsual(Field field, Vector column, int count, byte[] data, int[] cursors, int first) {
+    if (field.descending() || column.hasNulls || !(column instanceof BytesVector strings)) {
+      return 0;
+    }
+    for (int i = 0; i < count; i++) {
+      cursors[first + i] = TextKeys.write(strings, i, data, cursors[first + i]);
+    }
+    return count;
   }
 
   private int writeOther(Field field, Vector column, int row, byte[] data, int at) {
@@ -141,6 +152,25 @@ public final class KeyCodec extends TupleCodec {
       return readDescending(field, data, at, into);
     }
     return readOther(field, data, at, into);
+  }
+
+  @Override
+  int readUsual(Field field, byte[] data, int[] cursors, int count, Vector into) {
+    if (field.descending() || !(into instanceof BytesVector || into instanceof DecimalVector)) {
+      return 0;
+    }
+    for (int i = 0; i < count; i++) {
+      int at = cursors[i];
+      if (at < 0 || !Varints.startsAt(data, at)) {
+        into.addNull();
+        cursors[i] = at < 0 ? at : at + 1;
+      } else if (into instanceof BytesVector strings) {
+        cursors[i] = TextKeys.read(data, at, strings);
+      } else {
+        cursors[i] = NumericKeys.read(field.type(), data, at, (DecimalVector) into);
+      }
+    }
+    return count;
   }
 
   private int readDescending(Field field, byte[] data, int at, Vector into) {
@@ -201,6 +231,7 @@ public final class KeyCodec extends TupleCodec {
           Varints.skip(data, at);
       case TEXT, VARCHAR, BYTEA, UUID ->
           field.descending() ? super.skip(field, data, at) : TextKeys.skip(data, at);
+      case NUMERIC -> field.descending() ? super.skip(field, data, at) : NumericKeys.skip(data, at);
       default -> super.skip(field, data, at);
     };
   }

@@ -18,6 +18,8 @@ final class NumericKeys {
   private static final byte HUGE_POSITIVE = (byte) 0xfe;
   private static final int MAX_COMPACT_PAIRS = DecimalVector.MAX_COMPACT_SCALE / 2;
 
+  private static final int MAX_QUICK_SCALE = 8;
+
   /** A length that no floor has. Multiples of it, with nothing after them, are not finite. */
   private static final int ENDLESS = 1 << 20;
 
@@ -84,7 +86,44 @@ final class NumericKeys {
     return at;
   }
 
+  static int skip(byte[] data, int at) {
+    if (data[at] != HUGE_NEGATIVE && data[at] != HUGE_POSITIVE) {
+      return endOfPairs(data, Varints.skip(data, at));
+    }
+    long length = Math.abs(Varints.read(data, at + 1));
+    int floorAt = Varints.skip(data, at + 1);
+    return length >= ENDLESS ? floorAt : endOfPairs(data, floorAt + (int) length);
+  }
+
+  private static int endOfPairs(byte[] data, int firstPair) {
+    int end = firstPair + 1;
+    while ((data[end - 1] & 1) != 0) {
+      end++;
+    }
+    return end;
+  }
+
   static int read(SqlType type, byte[] data, int at, DecimalVector into) {
+    if (type.precision() != SqlType.ANY && data[at] != HUGE_NEGATIVE && data[at] != HUGE_POSITIVE) {
+      long floor = Varints.read(data, at);
+      int end = Varints.skip(data, at);
+      int digits = type.scale();
+      // Such a floor and scale fit a long together.
+      if (floor == (int) floor && digits >= 0 && digits <= MAX_QUICK_SCALE) {
+        long unscaled = floor * Decimals.powerOfTen(digits);
+        for (; digits >= 2; digits -= 2) {
+          unscaled += ((data[end] & 0xff) >> 1) * Decimals.powerOfTen(digits - 2);
+          if ((data[end++] & 1) == 0) {
+            into.add(unscaled, type.scale());
+            return end;
+          }
+        }
+      }
+    }
+    return readAny(type, data, at, into);
+  }
+
+  private static int readAny(SqlType type, byte[] data, int at, DecimalVector into) {
     boolean huge = data[at] == HUGE_NEGATIVE || data[at] == HUGE_POSITIVE;
     if (huge && Math.abs(Varints.read(data, at + 1)) >= ENDLESS) {
       into.add(NonFinite.ofDigit(Varints.read(data, at + 1) / ENDLESS).standIn());
@@ -94,10 +133,7 @@ final class NumericKeys {
         huge
             ? Varints.skip(data, at + 1) + (int) Math.abs(Varints.read(data, at + 1))
             : Varints.skip(data, at);
-    int end = firstPair + 1;
-    while ((data[end - 1] & 1) != 0) {
-      end++;
-    }
+    int end = endOfPairs(data, firstPair);
     if (huge || !addCompact(Varints.read(data, at), data, firstPair, end, into)) {
       BigDecimal value =
           huge ? hugeFloor(data, at, firstPair) : BigDecimal.valueOf(Varints.read(data, at));

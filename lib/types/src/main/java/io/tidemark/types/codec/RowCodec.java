@@ -270,7 +270,7 @@ public final class RowCodec extends TupleCodec {
   }
 
   @Override
-  int readUsual(byte[] data, int[] cursors, int count, Vector into) {
+  int readUsual(Field field, byte[] data, int[] cursors, int count, Vector into) {
     if (into instanceof BytesVector strings) {
       return readShortStrings(data, cursors, count, strings);
     }

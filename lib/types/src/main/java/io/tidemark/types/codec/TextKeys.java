@@ -20,7 +20,27 @@ final class TextKeys {
 
   private TextKeys() {}
 
+  /** Returns how many bytes {@link #write} may touch. */
+  static int maxBytes(int length) {
+    return Math.max(2 * length + 1, Long.BYTES);
+  }
+
   static int write(BytesVector bytes, int row, byte[] data, int at) {
+    int from = bytes.starts[row];
+    int length = bytes.lengths[row];
+    if (length < Long.BYTES && from <= bytes.data.length - Long.BYTES) {
+      long word = (long) LONGS.get(bytes.data, from);
+      long end = 1L << (Byte.SIZE * length);
+      if ((specialsIn(word) & (end - 1)) == 0) {
+        LONGS.set(data, at, (word & (end - 1)) | (END * end));
+        return at + length + 1;
+      }
+    }
+    return writeAny(bytes, row, data, at);
+  }
+
+  /** Touches no byte beyond those that it writes. */
+  static int writeAny(BytesVector bytes, int row, byte[] data, int at) {
     int from = bytes.starts[row];
     int end = from + bytes.lengths[row];
     while (true) {
@@ -38,6 +58,19 @@ final class TextKeys {
   }
 
   static int read(byte[] data, int at, BytesVector into) {
+    if (at <= data.length - Long.BYTES && into.used <= into.data.length - Long.BYTES) {
+      long word = (long) LONGS.get(data, at);
+      int length = Long.numberOfTrailingZeros(specialsIn(word)) / Byte.SIZE;
+      if (length < Long.BYTES && data[at + length] == END) {
+        LONGS.set(into.data, into.used, word);
+        into.addWritten(length);
+        return at + length + 1;
+      }
+    }
+    return readAny(data, at, into);
+  }
+
+  private static int readAny(byte[] data, int at, BytesVector into) {
     int length = 0;
     while (true) {
       int special = findSpecial(data, at, data.length);
@@ -61,12 +94,15 @@ final class TextKeys {
     return special + 1;
   }
 
+  /** The lowest bit of the result lies in the word's first byte that needs an escape. */
+  private static long specialsIn(long word) {
+    return (((word - 3 * LOW_BITS) & ~word) | ((~word - 2 * LOW_BITS) & word)) & (LOW_BITS << 7);
+  }
+
   /** Returns where the first byte is that needs an escape, or the end. */
   private static int findSpecial(byte[] data, int at, int end) {
     for (; at < end && at <= data.length - Long.BYTES; at += Long.BYTES) {
-      long word = (long) LONGS.get(data, at);
-      long found =
-          (((word - 3 * LOW_BITS) & ~word) | ((~word - 2 * LOW_BITS) & word)) & (LOW_BITS << 7);
+      long found = specialsIn((long) LONGS.get(data, at));
       if (found != 0) {
         return Math.min(end, at + Long.numberOfTrailingZeros(found) / Byte.SIZE);
       }

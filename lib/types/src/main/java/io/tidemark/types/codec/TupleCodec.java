@@ -81,7 +81,9 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
         }
         continue;
       }
-      for (int i = 0; i < count; i++) {
+      for (int i = rows == null ? writeUsual(field, column, count, data, cursors, first) : 0;
+          i < count;
+          i++) {
         cursors[first + i] =
             write(field, column, rows == null ? i : rows[i], data, cursors[first + i]);
       }
@@ -91,6 +93,11 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     }
     into.used = end;
     into.size += count;
+  }
+
+  /** Writes the leading values for which it has a quicker loop, and counts them. */
+  int writeUsual(Field field, Vector column, int count, byte[] data, int[] cursors, int first) {
+    return 0;
   }
 
   /** Appends the string of one row, without the set-up that pays for many. */
@@ -186,7 +193,7 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
   }
 
   private void readAll(Field field, byte[] data, int[] cursors, int count, Vector into) {
-    for (int i = readUsual(data, cursors, count, into); i < count; i++) {
+    for (int i = readUsual(field, data, cursors, count, into); i < count; i++) {
       if (cursors[i] < 0) {
         into.addNull();
       } else {
@@ -198,7 +205,7 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
   /**
    * Reads the leading values for which it has a quicker loop than {@link #read}, and counts them.
    */
-  int readUsual(byte[] data, int[] cursors, int count, Vector into) {
+  int readUsual(Field field, byte[] data, int[] cursors, int count, Vector into) {
     return 0;
   }
 
