@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.WorkerGroups;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -19,8 +20,12 @@ class HeirsTest {
       """;
 
   private final EventLog log = new EventLog(1);
+
+  /** No coordinator works, since a node's messages to itself are never lost. */
   private final Payments cluster =
-      new Payments(SimulatedCluster.Shape.small(4), Map.of("orders", log));
+      new Payments(
+          new SimulatedCluster.Shape(9, 12, WorkerGroups.GROUPED_FROM, 2), Map.of("orders", log));
+
   private boolean areAnswersLost;
   private long sent;
 
@@ -33,7 +38,7 @@ class HeirsTest {
     cluster
         .simulation
         .network()
-        .dropIf(sent -> areAnswersLost && sent.message() instanceof ToCoordinator.LeadsPrepared);
+        .dropIf(letter -> areAnswersLost && letter.message() instanceof ToCoordinator.LeadsPrepared);
   }
 
   @Test
@@ -71,6 +76,7 @@ class HeirsTest {
   @Test
   void withoutWindowsNothingIsAwaited() {
     cluster.runAndWait("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM orders");
+    assertThat(leads()).isTrue();
     areAnswersLost = true;
     cluster.cluster.stop(cluster.node(3));
     load(1);
