@@ -65,13 +65,13 @@ decoding the output and the view's own filter 12%, and rounds 10%. The rest is t
 ## What it costs
 
 - The indexes are large: 5 GB in all for the three rules at the full load, where the prototypes took 2.7.
-- A new leader, also after a planned move, makes the view wait until it has read its shards' logs. For an eighth of all shards that took 1.2 s of one thread for the count,
+- A new leader makes the view wait, [unless the move was planned](indexes-before-moves.md), until it has read its shards' logs. For an eighth of all shards that took 1.2 s of one thread for the count,
   0.8 for `lag` and 0.13 for the join. So a node's share is about 6 s, and after a failover under the full load these views will fall behind for a while.
 - A view's watermark stands still while it has any work left. So a view that stays behind for minutes fills its indexes and moves to the trees, just when it needs its speed.
 
 ## What is left
 
-- No cluster has run the full load with this yet.
+- [The full load](indexes-before-moves.md#at-the-full-load) still misses its limits.
 - The output could skip the columns that nothing reads. Rows could travel in blocks of columns, at half the cost.
 - Running extremes, `rank`, `EXCLUDE`, sums of floats and extremes of text still use trees, and one such call takes its whole window there.
 - A sum over a `NUMERIC` whose scale varies from row to row moves its shard to the trees.

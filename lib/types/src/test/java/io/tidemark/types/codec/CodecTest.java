@@ -26,8 +26,12 @@ class CodecTest {
         SqlType.NUMERIC,
         "-1e40|-9223372036854775809|-9223372036854775808|-1.5|-1|-0.0000000000000000000001|0.00|0.000000000000000001|0.1|0.1000000000000000000001|0.101|1.00|9223372036854775807|9223372036854775807.5|1e19|1e90");
     rising(SqlType.numeric(12, 2), "-0.01|0.00|0.10|19.99|20.00");
+    rising(
+        SqlType.numeric(30, 6),
+        "-1e20|-2147483648.5|-2147483648|-0.000001|0|0.1|0.1234|0.123456|2147483647.999999|1e20|NaN");
+    rising(SqlType.numeric(9, 3), "-1.001|-1.010|0|0.120|0.123");
     rising(SqlType.DOUBLE, "-Infinity|-1e300|-5e-324|-0|0.1|1|Infinity|NaN");
-    rising(SqlType.TEXT, "|\001|\002|\003|a|a\001|ab|" + "b".repeat(200) + "|é|𝄞");
+    rising(SqlType.TEXT, "|\001|\002|\003|a|a\001|ab|abcdef\001|abcdefg|abcdefgh|" + "b".repeat(200) + "|é|𝄞");
     rising(SqlType.BYTEA, "\\x|\\x00|\\x0000|\\x01|\\xfd|\\xfe|\\xfeff|\\xff");
     rising(
         SqlType.INTERVAL,
@@ -72,6 +76,9 @@ class CodecTest {
       codec.encode(batch, keys);
       Vector[] decoded = Batch.vectorsOf(codec.types());
       codec.decode(keys, decoded);
+      int[] lengths = new int[keys.size];
+      codec.measure(keys, lengths);
+      assertThat(lengths).isEqualTo(Arrays.copyOf(keys.lengths, keys.size));
       for (int a = 0; a < batch.size(); a++) {
         for (int b = 0; b < batch.size(); b++) {
           assertThat(Integer.signum(RowOrder.compareBytes(keys, a, keys, b)))
