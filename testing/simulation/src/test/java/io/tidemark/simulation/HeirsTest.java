@@ -13,6 +13,11 @@ import org.junit.jupiter.api.Test;
 class HeirsTest {
   private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
   private static final int KEYS = 40;
+
+  /** No coordinator works, since a node's messages to itself are never lost. */
+  private static final SimulatedCluster.Shape APART =
+      new SimulatedCluster.Shape(9, 12, WorkerGroups.GROUPED_FROM, 2);
+
   private static final String WINDOW =
       """
       CREATE MATERIALIZED VIEW v WITH (late_events = 'skip') AS SELECT count(*), sum(amount - previous)
@@ -20,16 +25,12 @@ class HeirsTest {
       """;
 
   private final EventLog log = new EventLog(1);
-
-  /** No coordinator works, since a node's messages to itself are never lost. */
-  private final Payments cluster =
-      new Payments(
-          new SimulatedCluster.Shape(9, 12, WorkerGroups.GROUPED_FROM, 2), Map.of("orders", log));
-
+  private Payments cluster;
   private boolean areAnswersLost;
   private long sent;
 
-  HeirsTest() {
+  private void start(SimulatedCluster.Shape shape) {
+    cluster = new Payments(shape, Map.of("orders", log));
     cluster.runAndWait(
         """
         CREATE SOURCE orders (id BIGINT, ts TIMESTAMPTZ, amount BIGINT, WATERMARK FOR ts AS ts - INTERVAL '1 second')
@@ -43,6 +44,7 @@ class HeirsTest {
 
   @Test
   void aNodeThatStopsLeadsUntilItsHeirsArePreparedAndSoDoTheyOnItsReturn() {
+    start(APART);
     cluster.runAndWait(WINDOW);
     load(3);
     areAnswersLost = true;
@@ -61,7 +63,26 @@ class HeirsTest {
   }
 
   @Test
+  void aLeadingCoordinatorThatStopsFirstHandsItsShardsOver() {
+    start(SimulatedCluster.Shape.small(3));
+    cluster.runAndWait(WINDOW);
+    load(3);
+    int leader = cluster.nodesWhere("is_leader")[0];
+    areAnswersLost = true;
+    cluster.cluster.stop(cluster.node(leader));
+    load(3);
+    assertThat(cluster.nodesWhere("is_leader AND shards_led > 0")).containsExactly(leader);
+
+    areAnswersLost = false;
+    cluster.simulation.await(
+        "the stop", Duration.ofSeconds(3), () -> !cluster.node(leader).isRunning());
+    load(10);
+    assertIsRight();
+  }
+
+  @Test
   void itWaitsNoLongerThanItMayTakeToStop() {
+    start(APART);
     cluster.runAndWait(WINDOW);
     load(3);
     areAnswersLost = true;
@@ -75,6 +96,7 @@ class HeirsTest {
 
   @Test
   void withoutWindowsNothingIsAwaited() {
+    start(APART);
     cluster.runAndWait("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM orders");
     assertThat(leads()).isTrue();
     areAnswersLost = true;

@@ -71,7 +71,7 @@ public final class Heirs {
     return held;
   }
 
-  private boolean mayHaveIndexes() {
+  boolean mayHaveIndexes() {
     return catalog
         .get()
         .views()

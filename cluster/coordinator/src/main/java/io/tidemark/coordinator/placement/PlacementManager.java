@@ -47,6 +47,7 @@ public final class PlacementManager {
   private final Weights weights;
   private final LeadMoves leads;
   private final Heirs heirs;
+  private final NodeId self;
   private final Reassignment rehoming;
   private final CatchingUpReplicas latecomers;
   private final SlowWorkers slow;
@@ -88,6 +89,7 @@ public final class PlacementManager {
     weights = new Weights(placement.members());
     slow = new SlowWorkers(platform, workers, trust);
     leads = new LeadMoves(workers, leavers, trust, weights);
+    self = platform.network().self();
     heirs = new Heirs(platform, catalog);
     rehoming = new Reassignment(clock, workers, leavers, trust);
     latecomers = new CatchingUpReplicas(clock, workers, trust);
@@ -101,6 +103,20 @@ public final class PlacementManager {
 
   public Heirs heirs() {
     return heirs;
+  }
+
+  /**
+   * Returns whether this node stops, and has yet to hand leads over that need preparing. The next
+   * coordinator to lead would move them at once.
+   *
+   * @param isSettled whether the last move has taken effect
+   */
+  public boolean isHandingOver(Placement placement, boolean isSettled) {
+    return leavers.isStopping(self)
+        && heirs.mayHaveIndexes()
+        && (!isSettled
+            || placement.shards().stream()
+                .anyMatch(shard -> shard.leader().equals(self) && shard.inSync().size() > 1));
   }
 
   public ReliableWorkers trust() {
