@@ -31,7 +31,25 @@ The real dataflow ran on one thread with an eighth of the full load, on a busy v
 
 So the misses were not the limit. A row takes about 150 ns, of which unpacking and dealing are a third, and finding its list a quarter.
 
-RIG
+## In a cluster
+
+Three nodes of 4 GiB shared four CPUs of a busy machine with Kafka. A count over an hour and a `lag` each had 7 to 9 million rows, and took 30,000 a second. A third view read the same source. All totals agreed. These are single runs, and the old code was not run again.
+[Earlier](runs/tested-logged-windows.md), with 12 million rows, a kill had refused the two views for most of 8 s.
+
+| Event | Reads of the two views | The third was stale by at most, s |
+| --- | --- | --- |
+| A node returns and takes leads, in two runs | None refused | 0.4 |
+| A node stops, among nodes of 3 GiB | None refused for 11 s, and then a few | 0.8 |
+| The leading coordinator stops, in the first design | 2 of 97 refused | 0.5 |
+| The same now, with one heir that had just restarted | None refused | **3.6** |
+| A kill | 4 and 5 of 98 refused, within 2 s | 1.0 |
+| A kill, with one heir that had just restarted | Refused for 2 and for 8 s | **4.4** |
+| That on nodes of 3 GiB, whose indexes were probably at their limit | Refused for over 14 s | 1.5 |
+
+The first design missed that a coordinator which stops hands its lead over, and that the next leader's first generation moves its shards at once. It now keeps the lead until those have gone.
+**A cold heir on starved CPUs still makes all views stale.** That is not traced. An index that no input has used is also lost with its generation.
+
+In all three runs, the log also had both views left behind. In the one whose lines were read, that was during the first load of a backlog, before any fault. Its cause is not traced either.
 
 ## The cost of an order did not fall
 
