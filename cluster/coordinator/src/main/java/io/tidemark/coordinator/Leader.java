@@ -460,7 +460,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       }
       case Running(EpochDriver driver) -> {
         if (canGoOn(driver)) {
-          if (membershipManager.voterChange().isDue() && !replicas().lacksReplicas() && !placementManager.isHandingOver(state.placement(), driver.isSettled())) {
+          if (membershipManager.voterChange().isDue()
+              && !replicas().lacksReplicas()
+              && !placementManager.isHandingOver(state.placement(), driver.isSettled())) {
             driver.windDown();
             phase = new Abdicating(driver);
           } else {

@@ -6,9 +6,9 @@ import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.logged.IndexAhead;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.LateEvents;
-import io.tidemark.runtime.Channel;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Shard;
@@ -135,8 +135,8 @@ final class ComingLeads {
   /** Frees what was built for moves that have not come, or have been undone. */
   void tick(IntPredicate isLed) {
     long nowNanos = context.clock().nanos();
-    forget(shard ->
-        nowNanos - leads.get(shard).wantedNanos > FORGOTTEN_NANOS && !isLed.test(shard));
+    forget(
+        shard -> nowNanos - leads.get(shard).wantedNanos > FORGOTTEN_NANOS && !isLed.test(shard));
   }
 
   /** A shard that has been led here needs new indexes for another move. */

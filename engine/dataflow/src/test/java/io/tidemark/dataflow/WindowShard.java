@@ -10,6 +10,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.dataflow.logged.IndexAhead;
 import io.tidemark.dataflow.logged.LoggedWindow;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
@@ -18,7 +19,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.dataflow.logged.IndexAhead;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Batch;
@@ -34,7 +34,9 @@ import java.util.stream.IntStream;
 
 /** One window's operator on a shard of its own, whose epochs can be rolled back. */
 final class WindowShard implements ShardWriter {
-  /** Time passes only as chunks are read, and an epoch has time for one for so many of its bytes. */
+  /**
+   * Time passes only as chunks are read, and an epoch has time for one for so many of its bytes.
+   */
   private static final int BYTES_PER_CHUNK = 256;
 
   private static final long CHUNK_NANOS = 5_000_000;

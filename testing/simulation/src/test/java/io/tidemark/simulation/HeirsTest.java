@@ -39,7 +39,8 @@ class HeirsTest {
     cluster
         .simulation
         .network()
-        .dropIf(letter -> areAnswersLost && letter.message() instanceof ToCoordinator.LeadsPrepared);
+        .dropIf(
+            letter -> areAnswersLost && letter.message() instanceof ToCoordinator.LeadsPrepared);
   }
 
   @Test

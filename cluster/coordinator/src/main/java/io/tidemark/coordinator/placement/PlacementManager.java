@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
@@ -26,7 +27,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.tidemark.plan.catalog.Catalog;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

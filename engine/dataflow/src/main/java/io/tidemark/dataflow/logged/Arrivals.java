@@ -82,7 +82,9 @@ final class Arrivals {
   /** Returns how many partitions the rows have, if those of each are together. */
   int countKeys() {
     return (int)
-        IntStream.range(0, rows.size).filter(row -> row == 0 || hashes[row] != hashes[row - 1]).count();
+        IntStream.range(0, rows.size)
+            .filter(row -> row == 0 || hashes[row] != hashes[row - 1])
+            .count();
   }
 
   /** Adds a row to those of a chunk with this latest time. */

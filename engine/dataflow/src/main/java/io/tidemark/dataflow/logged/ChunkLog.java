@@ -2,10 +2,10 @@ package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.logged.Chunks.Label;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.storage.ShardReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

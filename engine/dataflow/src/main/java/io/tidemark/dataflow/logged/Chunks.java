@@ -3,18 +3,18 @@ package io.tidemark.dataflow.logged;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.InvariantViolation;
-import io.tidemark.types.codec.Varints;
-import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.codec.Hashing;
-import java.util.List;
+import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -98,7 +98,8 @@ record IndexKeeper(Shape shape, ChunkLog log, Indexer indexer, Carries carries) 
       page.clear();
       if (index.nextBase == log.base.end) {
         addRecent(log.recent.read(index.nextRecent++, page), page, log.horizon, ranges);
-      } else if (isExhausted(memory) || !addBase(index, log.base.read(index.nextBase++, page), page)) {
+      } else if (isExhausted(memory)
+          || !addBase(index, log.base.read(index.nextBase++, page), page)) {
         return false;
       }
     } while (budget.pay(0) && !index.isComplete());

@@ -31,7 +31,9 @@ class CodecTest {
         "-1e20|-2147483648.5|-2147483648|-0.000001|0|0.1|0.1234|0.123456|2147483647.999999|1e20|NaN");
     rising(SqlType.numeric(9, 3), "-1.010|-1.001|0|0.120|0.123");
     rising(SqlType.DOUBLE, "-Infinity|-1e300|-5e-324|-0|0.1|1|Infinity|NaN");
-    rising(SqlType.TEXT, "|\001|\002|\003|a|a\001|ab|abcdef\001|abcdefg|abcdefgh|" + "b".repeat(200) + "|é|𝄞");
+    rising(
+        SqlType.TEXT,
+        "|\001|\002|\003|a|a\001|ab|abcdef\001|abcdefg|abcdefgh|" + "b".repeat(200) + "|é|𝄞");
     rising(SqlType.BYTEA, "\\x|\\x00|\\x0000|\\x01|\\xfd|\\xfe|\\xfeff|\\xff");
     rising(
         SqlType.INTERVAL,
