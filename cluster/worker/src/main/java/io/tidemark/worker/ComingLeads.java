@@ -1,5 +1,7 @@
 package io.tidemark.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
@@ -25,7 +27,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +110,7 @@ final class ComingLeads {
     }
     if (waiting.isEmpty() && freeLanes.size() == context.lanes().size() && asker != null) {
       List<Integer> prepared =
-          leads.keySet().stream().filter(shard -> leads.get(shard).isPrepared()).toList();
+          leads.keySet().stream().filter(shard -> requireNonNull(leads.get(shard)).isPrepared()).toList();
       context.network().send(asker, Channel.COORDINATOR, new ToCoordinator.LeadsPrepared(prepared));
     }
   }
@@ -136,7 +137,7 @@ final class ComingLeads {
   void tick(IntPredicate isLed) {
     long nowNanos = context.clock().nanos();
     forget(
-        shard -> nowNanos - leads.get(shard).wantedNanos > FORGOTTEN_NANOS && !isLed.test(shard));
+        shard -> nowNanos - requireNonNull(leads.get(shard)).wantedNanos > FORGOTTEN_NANOS && !isLed.test(shard));
   }
 
   /** A shard that has been led here needs new indexes for another move. */
@@ -150,7 +151,7 @@ final class ComingLeads {
 
   private void forget(IntPredicate shards) {
     for (int shard : leads.keySet().stream().filter(shards::test).toList()) {
-      for (Job job : leads.remove(shard).jobs) {
+      for (Job job : requireNonNull(leads.remove(shard)).jobs) {
         job.isWithdrawn = true;
         job.memory.withdraw();
       }
@@ -202,7 +203,7 @@ final class ComingLeads {
         return new IndexAhead(
             window.window(),
             window.input().key(),
-            Objects.requireNonNull(window.logged()),
+            requireNonNull(window.logged()),
             table,
             reader,
             memory);
