@@ -110,7 +110,9 @@ final class ComingLeads {
     }
     if (waiting.isEmpty() && freeLanes.size() == context.lanes().size() && asker != null) {
       List<Integer> prepared =
-          leads.keySet().stream().filter(shard -> requireNonNull(leads.get(shard)).isPrepared()).toList();
+          leads.keySet().stream()
+              .filter(shard -> requireNonNull(leads.get(shard)).isPrepared())
+              .toList();
       context.network().send(asker, Channel.COORDINATOR, new ToCoordinator.LeadsPrepared(prepared));
     }
   }
@@ -136,8 +138,9 @@ final class ComingLeads {
   /** Frees what was built for moves that have not come, or have been undone. */
   void tick(IntPredicate isLed) {
     long nowNanos = context.clock().nanos();
-    forget(
-        shard -> nowNanos - requireNonNull(leads.get(shard)).wantedNanos > FORGOTTEN_NANOS && !isLed.test(shard));
+    forget(shard ->
+        nowNanos - requireNonNull(leads.get(shard)).wantedNanos > FORGOTTEN_NANOS
+            && !isLed.test(shard));
   }
 
   /** A shard that has been led here needs new indexes for another move. */
