@@ -190,9 +190,6 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     }
     Input in = Frame.DELTA.open(changes);
     BytesVector ofThread = KEYS_OF_THREAD.get();
-    if (changes.length <= SmallDeltas.MAX_BYTES) {
-      SmallDeltas.prefetch(tables, in);
-    }
     while (in.hasMore()) {
       Table table = tables.findOrCreate(in.table());
       int count = in.smallNumber();
@@ -345,7 +342,7 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   }
 
   /** Passes over a change, and returns whether it has the whole value. */
-  static boolean skipChange(Input in) {
+  private static boolean skipChange(Input in) {
     int length = in.smallNumber();
     if (length == SPLICED) {
       Splices.skip(in, in.smallNumber());

@@ -57,10 +57,6 @@ final class RowHeap {
     tape.prefetchRoom(rows == 0 ? 0 : (rows + 1) * Row.COMPACT_BYTES);
   }
 
-  long tail() {
-    return tape.room() > 0 ? tape.addressOfLast(tape.end()) : Row.VACANT;
-  }
-
   int allocate(int rowBytes) {
     int words = cellWords(rowBytes);
     int bytes = words * Long.BYTES;

@@ -12,26 +12,6 @@ public final class ScatteredProbes {
    * Returns each key's row or tombstone, or {@link Row#NONE}. The first {@code count} maps are of
    * one table, go with the keys whose indexes are given, and must not change.
    */
-  public static void prefetch(RowMap[] maps, byte[] data, int[] starts, int[] lengths, int count, int[] hashes, long[] places) {
-    for (int i = 0; i < count; i++) {
-      hashes[i] = Key.hash(maps[i].seed, data, starts[i], lengths[i]);
-      places[i] = maps[i].index.addressOfHome(hashes[i]);
-    }
-    Prefetch.each(places, 0, count, Long.BYTES);
-    for (int i = 0; i < count; i++) {
-      long line = HashIndex.lineFrom(places[i], hashes[i]);
-      places[count + i] = places[i] + 64 * ((~Native.getLong(places[i] + 56)) >>> 63);
-      places[i] = line;
-    }
-    Prefetch.each(places, count, 2 * count, Long.BYTES);
-    for (int i = 0; i < count; i++) {
-      long entry = Native.getLong(HashIndex.seekFrom(places[i], hashes[i]));
-      places[i] =
-          HashIndex.hashOf(entry) == hashes[i] ? maps[i].heap.address((int) entry) : maps[i].heap.tail();
-    }
-    Prefetch.each(places, 0, count, Long.BYTES);
-  }
-
   public static long[] find(RowMap[] maps, BytesVector keys, int[] indexes, int count) {
     int[] hashes = new int[count];
     long[] places = new long[count];
