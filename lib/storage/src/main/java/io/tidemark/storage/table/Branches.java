@@ -1,6 +1,5 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.memory.Prefetch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,15 +17,12 @@ final class Branches {
   /** For each range, four sort words of its bound, and its target. */
   private long[] words = new long[WORDS];
 
-  /** That of the bounds, which a search would have to fetch. */
-  private int size;
-
   static int compare(long high, long low, long otherHigh, long otherLow) {
     return high != otherHigh ? Long.compare(high, otherHigh) : Long.compare(low, otherLow);
   }
 
   int size() {
-    return size;
+    return bounds.size();
   }
 
   long target(int branch) {
@@ -67,27 +63,16 @@ final class Branches {
     return findBetween(first, Math.min(last, first + step - 1), key, high, low);
   }
 
-  /** Halves three times between the bounds that it has fetched together. */
   private int findBetween(int first, int last, Key key, long high, long low) {
-    int fetchedStep = Integer.MAX_VALUE;
-    for (int step = Integer.highestOneBit(last - first); step > 0; step >>>= 1) {
-      if (step < fetchedStep && step > 1) {
-        fetchedStep = Math.max(1, step >>> 2);
-        prefetch(first, Math.min(last, first + 2 * step - 1), fetchedStep);
-      }
-      if (first + step <= last && reaches(first + step, key, high, low)) {
-        first += step;
+    while (first < last) {
+      int middle = (first + last + 1) >>> 1;
+      if (reaches(middle, key, high, low)) {
+        first = middle;
+      } else {
+        last = middle - 1;
       }
     }
     return first;
-  }
-
-  private void prefetch(int first, int last, int step) {
-    long sum = 0;
-    for (int branch = first + step; branch <= last; branch += step) {
-      sum += words[branch * WORDS];
-    }
-    Prefetch.consume(sum);
   }
 
   private boolean reaches(int branch, Key key, long high, long low) {
@@ -137,12 +122,10 @@ final class Branches {
     }
     words[at + TARGET] = target;
     bounds.add(branch, bound.bytes());
-    size++;
   }
 
   void remove(int branch) {
     bounds.remove(branch);
-    size--;
     int at = branch * WORDS;
     System.arraycopy(words, at + WORDS, words, at, size() * WORDS - at);
   }
@@ -153,8 +136,6 @@ final class Branches {
     List<byte[]> moved = bounds.subList(size() / 2, size());
     upper.words = Arrays.copyOfRange(words, size() / 2 * WORDS, size() * WORDS);
     upper.bounds.addAll(moved);
-    upper.size = moved.size();
-    size -= moved.size();
     moved.clear();
     return upper;
   }

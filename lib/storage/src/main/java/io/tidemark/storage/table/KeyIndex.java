@@ -178,9 +178,7 @@ final class KeyIndex {
   void collect(Key from, boolean inclusive, @Nullable Key to, RowPage page) {
     int groupAt = root.find(from);
     int branch = groups.get(groupAt).find(from);
-    long first = groups.get(groupAt).target(branch);
-    Prefetch.range(first, LEAF_BYTES);
-    int found = search(first, from);
+    int found = search(groups.get(groupAt).target(branch), from);
     int at = found < 0 ? ~found : inclusive ? found : found + 1;
     for (; groupAt < groups.size(); groupAt++, branch = 0) {
       for (Branches group = groups.get(groupAt); branch < group.size(); branch++, at = 0) {
