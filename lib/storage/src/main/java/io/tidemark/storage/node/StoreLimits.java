@@ -1,5 +1,7 @@
 package io.tidemark.storage.node;
 
+import java.util.List;
+import java.util.Collections;
 import java.time.Duration;
 
 /**
@@ -13,11 +15,13 @@ public record StoreLimits(long memoryBytes, long minLogBytes, long burstLogBytes
   /** A restart replays the log, and takes the longer the fewer CPUs it has. */
   private static final Duration BURST_PER_LANE = Duration.ofSeconds(20);
 
-  private static final int MOST_LANES = 3;
+  private static final Duration LONGEST_BURST = Duration.ofSeconds(60);
+  private static final long BURST_BYTES_PER_LANE = 1L << 30;
+  private static final long LEAST_BURST_BYTES = 2L << 30;
+  private static final long MOST_BURST_BYTES = 4L << 30;
 
   private static final long LEAST_LOG_BYTES = 1 << 10;
   private static final long MAX_IDLE_LOG_BYTES = 8 << 20;
-  private static final long MAX_BURST_LOG_BYTES = 2L << 30;
 
   public StoreLimits(long memoryBytes, long minLogBytes, long burstLogBytes) {
     this(memoryBytes, minLogBytes, burstLogBytes, BURST_PER_LANE);
@@ -31,7 +35,7 @@ public record StoreLimits(long memoryBytes, long minLogBytes, long burstLogBytes
     return new StoreLimits(
         memoryBytes,
         Math.clamp(memoryBytes / 64, LEAST_LOG_BYTES, MAX_IDLE_LOG_BYTES),
-        Math.min(memoryBytes / 2, MAX_BURST_LOG_BYTES),
-        BURST_PER_LANE.multipliedBy(Math.min(lanes, MOST_LANES)));
+        Math.min(memoryBytes / 2, Math.clamp(lanes * BURST_BYTES_PER_LANE, LEAST_BURST_BYTES, MOST_BURST_BYTES)),
+        Collections.min(List.of(BURST_PER_LANE.multipliedBy(lanes), LONGEST_BURST)));
   }
 }
