@@ -1,8 +1,8 @@
 package io.tidemark.storage.node;
 
-import java.util.List;
-import java.util.Collections;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * What a store may take.
@@ -35,7 +35,9 @@ public record StoreLimits(long memoryBytes, long minLogBytes, long burstLogBytes
     return new StoreLimits(
         memoryBytes,
         Math.clamp(memoryBytes / 64, LEAST_LOG_BYTES, MAX_IDLE_LOG_BYTES),
-        Math.min(memoryBytes / 2, Math.clamp(lanes * BURST_BYTES_PER_LANE, LEAST_BURST_BYTES, MOST_BURST_BYTES)),
+        Math.min(
+            memoryBytes / 2,
+            Math.clamp(lanes * BURST_BYTES_PER_LANE, LEAST_BURST_BYTES, MOST_BURST_BYTES)),
         Collections.min(List.of(BURST_PER_LANE.multipliedBy(lanes), LONGEST_BURST)));
   }
 }
