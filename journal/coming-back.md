@@ -16,9 +16,11 @@ All were killed, and started a second later. The times count from the kill.
 | And with 3 to 10 times the compilers' thresholds | 12.0 | 32 |
 | With the cache, and replicas loaded at the lanes' priority | 9.4, 9.6 | 30, 37 |
 
+The last row's runs had only about 5 s of log, against 20 s above, so they do not show that the priority gains anything.
+
 **We had guessed that the log's replay was the cost. It took 1.8 CPU seconds, spread over 12.** Until the tables were fresh, a node spent 10 s in the optimising compiler,
 4 s in the quick one, and 7.5 s in its lane. The compilers took over 40% of the CPU for 25 s, and the loaders, at the lowest priority, got 15%.
-So what a restart costs is compiling, and the JDK cannot store machine code. With that and the backlog, about 27 s is the least that such a node can take.
+So what a restart costs is compiling, and the JDK cannot store machine code.
 
 ## The cache of classes
 
@@ -42,6 +44,11 @@ One of the three was killed for 10 s, at 1.7 million events a second. The broker
   Backups keep the old rule, since they would otherwise upload whole replicas in most rounds.
 - Members fetched stand-ins at full speed just when ingest was far behind. That haste is now only for a worker that is not at work. Three nodes have no stand-ins, so this was not measured here.
 
+## The stall at a second kill
+
+One of the three was killed for 6 s, and another 15 s after it. Commits stalled for 12 s, as [they had before](pacing-by-cuts.md). The first node was still loading, which took it 12 s and ended 6.4 s after the second kill.
+It then fetched for 5.7 s. Until then each shard had one copy, so commits had to wait. Only a quicker return can shorten that.
+
 ## A leader that stutters
 
 It was stopped for 0.7 s in each second, at a million events a second. The election took 0.5 s, and the new leader's cold code and its wait for the old one another 0.6 s.
@@ -50,6 +57,20 @@ It was named 1.3, 1.5 and 2.4 s after the first stop, against 1.7 in one run bef
 The rest is the new leader's cold code, which leaves its own lane little time.
 
 To leave out every deposed leader at once would save a further 0.5 s. It was not built, since a single pause would then cost a node its work and its shards a copy.
+
+## On five nodes
+
+143799756 and d6ba2bfda took turns three times, on five nodes of one CPU each, at 2 million events a second, or 2.9 million for the kill. Four clusters shared 32 cores, and all answers that were checked were right.
+**The runs were badly planned.** After a warm-up of only 48 s, most clusters had not yet caught up, and waited for that until the time limit cut their fault off. No restart of all nodes ended, and neither did a flapping worker or a starved leader.
+
+| Freshness p99, s | Before | After |
+| --- | --- | --- |
+| The leader stutters hard | 8.9, 7.3, 7.6 | 5.4, 8.2, 8.3 |
+| The leader flaps | 12.5, 16.3 | 19.2, 10.6 |
+| A kill at 80% load | No run ended | 17.3, 21.6 |
+
+**So both faults of the leader miss 3 s as widely as before.** The other nodes were mostly 80 to 97% busy, and the lag grew for 10 s or more. Why they take in so little meanwhile is not traced.
+After the kill, the tables were last over 2 s stale 44 s after the node's start. In the other run they were still stale when it ended, at 48 s. The goal is 30 s.
 
 ## Not built: serving during the warm-up
 

@@ -81,7 +81,8 @@ public record TableLock(
   public static Map<RelationId, Long> priorViewsIn(List<RelationStatus> statuses) {
     Map<RelationId, Long> epochs = new HashMap<>();
     for (RelationStatus status : statuses) {
-      if (status instanceof TableLock lock && lock.prior instanceof PriorVersion prior) {
+      PriorVersion prior = status instanceof TableLock lock ? lock.prior : null;
+      if (prior != null) {
         prior.views().forEach(view -> epochs.put(view, prior.epoch()));
       }
     }

@@ -326,10 +326,10 @@ public final class PlannedQuery implements PreparedQuery {
 
   /** Returns whether the status is a lock, and all that it holds up has a prior version. */
   private boolean readsPriorViews(RelationStatus error) {
-    return error instanceof TableLock lock
-        && lock.prior() instanceof PriorVersion prior
-        && prior.views().containsAll(viewsByTable.getOrDefault(lock.view(), List.of()))
-        && !skippedLineage.containsKey(lock.view());
+    PriorVersion prior = error instanceof TableLock lock ? lock.prior() : null;
+    return prior != null
+        && prior.views().containsAll(viewsByTable.getOrDefault(error.view(), List.of()))
+        && !skippedLineage.containsKey(error.view());
   }
 
   @Override
