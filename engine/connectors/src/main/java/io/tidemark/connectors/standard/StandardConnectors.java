@@ -220,7 +220,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             yield MarketplaceSource.of(source, options);
           }
           case "files" -> FilesSource.of(source, options);
-          default -> throw options.invalid("connector", "kafka, files or marketplace");
+          default -> throw options.invalid("connector", "kafka, postgres, files or marketplace");
         };
     options.refuseUnknown();
     return type;
