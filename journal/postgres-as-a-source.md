@@ -68,8 +68,8 @@ stop the source needlessly.
 and its log may have grown past our position. So the reader starts at the slot's position and not at its own. What it gets again must end with the
 very transaction that it had last, by position, id and time.
 
-**Not seen:** `SET UNLOGGED` and back between two checks under `FOR ALL TABLES`, which looks like `VACUUM FULL`, and two columns of one type that
-swap their names and back.
+**Not seen:** `SET UNLOGGED` and back between two checks under `FOR ALL TABLES`, which looks like `VACUUM FULL`. Columns that swap their names and
+back are noticed by their places in the stream, unless one is not followed and an earlier column was dropped.
 
 ## The slot
 

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +139,7 @@ final class FollowedTable {
                 .formatted(name, table.name()));
       }
     }
+    requireSamePlaces();
     if (current.identity() != 'f'
         && !(current.identifying().cardinality() == key.length
             && IntStream.of(key).allMatch(i -> current.identifying().get(positions[i])))) {
@@ -147,6 +150,27 @@ final class FollowedTable {
     layout = current;
     before = new Tuple(current.names().size());
     after = new Tuple(current.names().size());
+  }
+
+  /** The stream has only names. Columns keep their order, and only a drop moves them up. */
+  private void requireSamePlaces() {
+    List<Integer> numbers = copied.marks().numbers();
+    int[] byNumber =
+        IntStream.range(0, positions.length)
+            .filter(i -> positions[i] != ABSENT)
+            .boxed()
+            .sorted(Comparator.comparing(numbers::get))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    int last = ABSENT;
+    for (int column : byNumber) {
+      if (positions[column] <= last || positions[column] >= numbers.get(column)) {
+        throw Queries.refusal(
+            "columns of table \"%s\" have swapped their names in PostgreSQL"
+                .formatted(table.name()));
+      }
+      last = positions[column];
+    }
   }
 
   private void takeUnchangedFromBefore() {

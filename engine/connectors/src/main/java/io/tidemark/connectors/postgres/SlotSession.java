@@ -122,7 +122,7 @@ final class SlotSession {
             .server(server.identity())
             .lsn(snapshot.lsn())
             // The offset rises, so that a wait can tell the new rows from the old.
-.shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
+            .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
             .events(old.events())
             .tables(copied)
             .refused(old.refused())

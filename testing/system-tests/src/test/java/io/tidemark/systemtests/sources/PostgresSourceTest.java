@@ -269,6 +269,26 @@ class PostgresSourceTest {
     assertThat(rig.slots()).containsExactly("reused");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALL TABLES | ALTER TABLE t SET UNLOGGED | unlogged",
+        "TABLES IN SCHEMA public | ALTER TABLE t SET SCHEMA s; ALTER TABLE s.t SET SCHEMA public | has left"
+      })
+  void aPublicationNeedNotNameItsTables(String tables, String change, String cause)
+      throws SQLException {
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int); CREATE SCHEMA s",
+        "DROP PUBLICATION \"For us\"; CREATE PUBLICATION \"For us\" FOR " + tables);
+    rig.follow();
+    rig.run("CREATE TABLE t FROM SOURCE shop (REFERENCE t)");
+    rig.upstream("TRUNCATE t; INSERT INTO t VALUES (1); INSERT INTO u VALUES (2)");
+    rig.assertSame("TABLE t");
+    rig.upstream(change);
+    assertThat(rig.awaitStop()).contains(cause);
+  }
+
   @Test
   void theSlotMovesOnWithoutTablesButNeverBeyondACommit() throws SQLException {
     rig.run(rig.createSource("shop", ", slot = '1st'"));
@@ -362,6 +382,7 @@ class PostgresSourceTest {
           ALTER TABLE t ALTER n TYPE bigint | type of its column "n" | SELECT
           ALTER TABLE t ALTER n TYPE int USING n + 1 | ALTER COLUMN ... TYPE | SELECT
           ALTER TYPE mood RENAME VALUE 'calm' TO 'cool' | enum | SELECT
+          ALTER TABLE t RENAME n TO was; ALTER TABLE t ADD n int; UPDATE t SET n = 9; ALTER TABLE t DROP n; ALTER TABLE t RENAME was TO n | swapped | SELECT
           ALTER PUBLICATION "For us" DROP TABLE t; DELETE FROM t; ALTER PUBLICATION "For us" ADD TABLE t | has left publication | SELECT
           ALTER PUBLICATION "For us" SET (publish = 'insert') | publication "For us" | ALTER PUBLICATION "For us" SET (publish = 'insert, update, delete, truncate')
           ALTER TABLE t DROP CONSTRAINT t_pkey | primary key | ALTER TABLE t ADD PRIMARY KEY (id)
