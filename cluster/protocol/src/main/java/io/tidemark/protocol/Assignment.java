@@ -31,6 +31,11 @@ public record Assignment(
     return members.stream().map(Placement.Member::node).toList();
   }
 
+  /** Returns the timings of the epochs that these members work in. */
+  public Timings timings() {
+    return grid.timings().among(members.size());
+  }
+
   public NodeId leader(int shard) {
     return members.get(leaders[shard]).node();
   }

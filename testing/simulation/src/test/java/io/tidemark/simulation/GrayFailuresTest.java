@@ -273,6 +273,26 @@ class GrayFailuresTest {
     assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(4);
   }
 
+  @Test
+  void sixteenNodesStayFreshWhileEachIsStoppedForATenthOfTheTime() {
+    start(new Shape(17, 32, WorkerGroups.GROUPED_FROM, 1));
+    IntStream.range(0, 16).mapToObj(nodes::node).forEach(this::stopAtRandom);
+
+    assertThat(ages(ofSeconds(20), 16)).allMatch(age -> age < 2000).anyMatch(age -> age > 400);
+  }
+
+  private void stopAtRandom(SimulatedNode node) {
+    RandomGenerator random = nodes.simulation.random();
+    Duration running = ofMillis((long) (1800 * random.nextExponential()));
+    nodes.simulation.schedule(running, node::pause);
+    nodes.simulation.schedule(
+        running.plusMillis(random.nextInt(100, 300)),
+        () -> {
+          node.resume();
+          stopAtRandom(node);
+        });
+  }
+
   private void loseDisks(int... victims) {
     for (int victim : victims) {
       nodes.node(victim).crash();

@@ -463,7 +463,7 @@ public final class EpochDriver {
   }
 
   private Timings timings() {
-    return assignment.grid().timings().among(assignment.members().size());
+    return assignment.timings();
   }
 
   private boolean tryCommit(UncommittedEpoch epoch) {

@@ -123,7 +123,7 @@ public final class CutPacing {
       Assignment assignment,
       int eventBudget) {
     Round round = new Round(catalog, progress, running, eventBudget);
-    long recentMillis = clock.wallMillis() - assignment.grid().timings().pacedLagMillis();
+    long recentMillis = clock.wallMillis() - assignment.timings().pacedLagMillis();
     feeds.forEach(feed -> round.add(feed, backpressure.holds(feed.source()), recentMillis));
     outNanos.keySet().retainAll(round.feeds.keySet());
     leftNanos.keySet().retainAll(round.out);

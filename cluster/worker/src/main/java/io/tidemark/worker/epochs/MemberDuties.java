@@ -25,7 +25,7 @@ record MemberDuties(
         assignment.members().size(),
         shards,
         assignment,
-        assignment.grid().timings(),
+        assignment.timings(),
         new ShardHeat(shards));
   }
 
