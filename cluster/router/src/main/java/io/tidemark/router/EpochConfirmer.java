@@ -395,6 +395,6 @@ final class EpochConfirmer {
   }
 
   private void ask(List<NodeId> nodes, Round asking) {
-    nodes.forEach(node -> network.send(node, Channel.CONFIRM, asking.request));
+    network.sendToAll(nodes, Channel.CONFIRM, asking.request);
   }
 }

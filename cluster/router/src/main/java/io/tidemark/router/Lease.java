@@ -220,9 +220,6 @@ final class Lease {
                 : claims.stream().map(claim -> claim.epoch).distinct().sorted().toList(),
             serving == null ? null : serving.obstacle(),
             delay.nanos());
-    roster
-        .get()
-        .coordinators()
-        .forEach(node -> platform.network().send(node, Channel.COORDINATOR, status));
+    platform.network().sendToAll(roster.get().coordinators(), Channel.COORDINATOR, status);
   }
 }
