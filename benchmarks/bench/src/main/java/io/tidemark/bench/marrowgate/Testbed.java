@@ -280,6 +280,10 @@ public final class Testbed implements AutoCloseable {
    */
   long freeBytes() {
     long least = Long.MAX_VALUE;
+    if (!options.gateways.isEmpty() && (options.brokers != null || !options.needsKafka)) {
+      // Nodes and brokers are both elsewhere, so nothing fills these folders.
+      return least;
+    }
     for (Path folder :
         Stream.of(dir, options.kafkaDir, options.backupDir)
             .filter(Objects::nonNull)
