@@ -7,6 +7,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds both sides of a cut, and watches it until it heals. Complaints show only the links in use,
  * and others would take their places. So the two ends of one broken link each call all workers.
+ * Among many, they first call only each other: to connect to all can silence an end that is merely
+ * slow, which would then pass for cut off.
  */
 public final class CutSurvey {
+  /** So many handshakes do not hold a worker up. */
+  private static final int FEW_WORKERS = 16;
+
   private final Network network;
   private final Clock clock;
   private final WorkerHeartbeats workers;
@@ -32,6 +38,8 @@ public final class CutSurvey {
   /** This also names the survey. */
   private long askedNanos;
 
+  private Duration patience = Duration.ZERO;
+  private boolean callsAll;
   private int surveys;
   private boolean urgent;
   private @Nullable Sides standing;
@@ -66,12 +74,17 @@ public final class CutSurvey {
     ends = links.isEmpty() ? List.of() : links.get(surveys++ % links.size());
     doubtsStanding = standing != null && ends.equals(across);
     if (!ends.isEmpty()) {
-      askedNanos = clock.nanos();
-      unreached.clear();
-      List<NodeId> all = workers.up().stream().sorted().toList();
-      network.sendToAll(
-          ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, all, timings.silence()));
+      patience = timings.silence();
+      ask(doubtsStanding || workers.up().size() <= FEW_WORKERS);
     }
+  }
+
+  private void ask(boolean all) {
+    callsAll = all;
+    askedNanos = clock.nanos();
+    unreached.clear();
+    List<NodeId> called = all ? workers.up().stream().sorted().toList() : ends;
+    network.sendToAll(ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, called, patience));
   }
 
   private List<NodeId> endsOf(Sides cut) {
@@ -108,6 +121,10 @@ public final class CutSurvey {
     }
     unreached.put(end, answer.workers());
     if (unreached.size() < 2) {
+      return Optional.empty();
+    }
+    if (!callsAll) {
+      ask(true);
       return Optional.empty();
     }
     List<List<NodeId>> sides =
