@@ -81,6 +81,11 @@ public final class CutPacing {
     alignment = new SourceAlignment(backlogs);
   }
 
+  /** Returns whether the last plan has set any ends. */
+  public boolean isPacing() {
+    return !lastEnds.isEmpty();
+  }
+
   /** Learns from an epoch that commits how far its readers got. */
   public void committed(
       EpochPlan plan,
@@ -127,12 +132,7 @@ public final class CutPacing {
     feeds.forEach(feed -> round.add(feed, backpressure.holds(feed.source()), recentMillis));
     outNanos.keySet().retainAll(round.feeds.keySet());
     leftNanos.keySet().retainAll(round.out);
-    round.pace(
-        new LaneShares(
-            assignment.memberNodes().stream()
-                .mapToDouble(member -> capacity.offsets(member, eventBudget))
-                .toArray(),
-            lastRead));
+    round.pace(new LaneShares(capacity.offsets(assignment.memberNodes(), eventBudget), lastRead));
     lastEnds = round.ends;
     lastBases = round.bases;
     unfinished = round.full;

@@ -20,6 +20,7 @@ record Measures(
     long lagMillis,
     boolean isCatchingUp,
     boolean hasBystanders,
+    int workers,
     int lanes,
     Times times,
     Price events,

@@ -20,11 +20,17 @@ import java.util.function.ToDoubleFunction;
 /**
  * Measures what each kind of work costs, and decides nothing. A worker's busiest lane tells how
  * long an epoch's rows took, and the views' CPU times tell whose rows those were. Each kind is
- * charged the most that it took on any worker.
+ * charged the most that it took on any worker that was not held up.
  */
 final class Prices {
   /** A new leader takes over a load that it has not measured, and must not begin with a trickle. */
   private static final Price GUESS = Price.UNKNOWN.after(100_000, Allocation.AIM_NANOS);
+
+  /** Among many workers some are always held up, and fewer rows would not help those. */
+  private static final int HELD_UP_ONE_IN = 8;
+
+  /** Such a worker is charged at most so many times its CPU time, which a hot key does raise. */
+  private static final int MOST_PER_CPU = 2;
 
   private final Queue<Sealed> sealed = new ArrayDeque<>();
   private final Queue<Long> commitNanos = new ArrayDeque<>();
@@ -32,6 +38,7 @@ final class Prices {
   private Price lastEvents = GUESS;
   private Price elapsed = GUESS;
   private Price shards = Price.UNKNOWN;
+  private int workers = 1;
   private int lanes = 1;
   private Map<RelationId, Price> views = Map.of();
   private Map<RelationId, Price> builds = Map.of();
@@ -68,8 +75,10 @@ final class Prices {
       List<EpochResult> results,
       long workNanos) {
     Bill bill = new Bill(plan, catalog, latest, paced);
-    results.forEach(bill::add);
+    double usualNanos = usualNanos(results);
+    results.forEach(result -> bill.add(result, usualNanos));
     keep(sealed, new Sealed(workNanos, bill.busyNanos, bill.share, bill.events, bill.views));
+    workers = results.size();
     lanes = results.stream().mapToInt(result -> result.effort().lanes()).reduce(1, Math::max);
     events =
         bill.events.after(
@@ -89,6 +98,16 @@ final class Prices {
                     .mapToInt(load -> load.to() - load.from())
                     .reduce(0, Math::max),
                 bill.builds.values().stream().mapToDouble(Use::nanos).sum());
+  }
+
+  /** Returns how long the busiest lane has taken, apart from those that were perhaps held up. */
+  private static double usualNanos(List<EpochResult> results) {
+    double[] sorted = results.stream().mapToDouble(Prices::busyNanos).sorted().toArray();
+    return sorted[sorted.length - 1 - sorted.length / HELD_UP_ONE_IN];
+  }
+
+  private static double busyNanos(EpochResult result) {
+    return result.times().laneReadingNanos() + result.times().laneStagesNanos();
   }
 
   private static <T> void keep(Queue<T> recent, T next) {
@@ -139,6 +158,10 @@ final class Prices {
 
   private double mean(ToDoubleFunction<Sealed> figure) {
     return sealed.stream().mapToDouble(figure).average().orElse(0);
+  }
+
+  int workers() {
+    return workers;
   }
 
   int lanes() {
@@ -212,10 +235,9 @@ final class Prices {
       }
     }
 
-    void add(EpochResult result) {
+    void add(EpochResult result, double usualNanos) {
       ReadingEffort effort = result.effort();
       int lanes = Math.max(1, effort.lanes());
-      double busy = result.times().laneReadingNanos() + result.times().laneStagesNanos();
       double replayedShare =
           (double) effort.replayed() / Math.max(1, effort.replayed() + effort.events());
 
@@ -244,6 +266,7 @@ final class Prices {
       }
 
       // Sealing, sending and the waits for a CPU are charged in proportion.
+      double busy = Math.min(busyNanos(result), Math.max(usualNanos, MOST_PER_CPU * whole));
       double scale = whole == 0 ? 0 : busy / whole;
       busyNanos = Math.max(busyNanos, busy);
       share = Math.max(share, effort.share());

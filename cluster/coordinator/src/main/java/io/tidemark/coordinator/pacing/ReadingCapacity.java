@@ -4,7 +4,9 @@ import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.types.NodeId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Knows how many offsets each worker can pass in one epoch, by what the last ones have cost it. It
@@ -27,7 +29,11 @@ public final class ReadingCapacity {
    *
    * @param mostOffsets how many its room in bytes and its time allow, whatever the budget
    */
-  private record Capacity(int lanes, double offsetsPerEvent, double mostOffsets) {}
+  private record Capacity(int lanes, double offsetsPerEvent, double mostOffsets) {
+    double offsets(int eventBudget) {
+      return Math.min(mostOffsets, offsetsPerEvent * lanes * eventBudget);
+    }
+  }
 
   /** Learns from an epoch in which a worker has passed so many offsets. */
   void observe(NodeId worker, long offsets, ReadingEffort effort) {
@@ -47,9 +53,22 @@ public final class ReadingCapacity {
             effort.share() < TELLING_SHARE ? Math.max(known.mostOffsets, fitting) : fitting));
   }
 
-  /** Returns how many offsets fit into an epoch with this budget of events for each lane. */
-  double offsets(NodeId worker, int eventBudget) {
-    Capacity known = workers.getOrDefault(worker, UNTRIED);
-    return Math.min(known.mostOffsets, known.offsetsPerEvent * known.lanes * eventBudget);
+  /**
+   * Returns how many offsets each member can pass in an epoch with this budget of events for each
+   * lane. One that has not read yet is taken to be like the median of those that have, since all
+   * partitions go at the pace of the slowest.
+   */
+  double[] offsets(List<NodeId> members, int eventBudget) {
+    double[] tried =
+        members.stream()
+            .flatMap(member -> Stream.ofNullable(workers.get(member)))
+            .mapToDouble(known -> known.offsets(eventBudget))
+            .sorted()
+            .toArray();
+    double usual = tried.length == 0 ? UNTRIED.offsets(eventBudget) : tried[(tried.length - 1) / 2];
+    return members.stream()
+        .map(workers::get)
+        .mapToDouble(known -> known == null ? usual : known.offsets(eventBudget))
+        .toArray();
   }
 }

@@ -74,6 +74,7 @@ public final class Steering {
             lagMillis,
             yields(),
             bystandersNanos.isPresent(),
+            prices.workers(),
             prices.lanes(),
             prices.times(),
             prices.events(),

@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * that a recovery knows what each partition costs.
  */
 public final class PartitionAssigner {
+  /** Among so many members, about one a second is busier than the others by chance. */
+  private static final int MEMBERS_PER_REVIEW = 6;
+
+  private static final int MOST_REVIEWS_PER_MOVE = 10;
 
   private final SortedMap<RelationId, List<Partition>> sources = new TreeMap<>();
   private final Probation<Access> avoided;
@@ -46,6 +50,8 @@ public final class PartitionAssigner {
 
   /** Whether no partition has been read in this generation, so that moving one costs nothing. */
   private boolean rewound;
+
+  private int reviewsSinceMove = MOST_REVIEWS_PER_MOVE;
 
   private record Access(RelationId source, NodeId node) {}
 
@@ -145,7 +151,7 @@ public final class PartitionAssigner {
     if (rewound) {
       rewound = false;
       deal(partitions());
-      level(partitions().count());
+      move(partitions().count());
     }
   }
 
@@ -202,12 +208,24 @@ public final class PartitionAssigner {
     }
   }
 
-  /** Moves a few partitions from the fullest members to the emptiest. */
-  public void level() {
-    level(Math.ceilDiv(partitions().count(), PlacementLimits.MOVED_ONE_IN));
+  /**
+   * Moves a few partitions from the fullest members to the emptiest, once for each review.
+   *
+   * @param stopsAll whether all partitions wait for one that rests, as when epochs end on cuts.
+   *     Many members then save their moves up, or they would seldom read at all.
+   */
+  public void level(boolean stopsAll) {
+    int reviews =
+        stopsAll ? Math.clamp(members.size() / MEMBERS_PER_REVIEW, 1, MOST_REVIEWS_PER_MOVE) : 1;
+    reviewsSinceMove = Math.min(reviewsSinceMove + 1, MOST_REVIEWS_PER_MOVE);
+    if (reviewsSinceMove >= reviews
+        && move(Math.ceilDiv(reviews * partitions().count(), PlacementLimits.MOVED_ONE_IN))) {
+      reviewsSinceMove = 0;
+    }
   }
 
-  private void level(long mostMoves) {
+  /** Returns whether any partition has moved. */
+  private boolean move(long mostMoves) {
     recount();
     double fairCost = loads.values().stream().mapToDouble(load -> load.cost).average().orElse(0);
     Queue<Load> givers = new PriorityQueue<>(Comparator.comparingDouble(load -> -load.level(0)));
@@ -223,6 +241,7 @@ public final class PartitionAssigner {
         givers.add(from);
       }
     }
+    return movesLeft < mostMoves;
   }
 
   /** Returns how many partitions a member reads, or is about to. */

@@ -44,24 +44,29 @@ final class ModelWorker {
       Map<RelationId, ViewCost> costs,
       long busyNanos,
       long waitNanos) {
-    EpochResult result =
-        new EpochResult(
-            1,
-            List.of(),
-            List.of(),
-            (int) (effort.events() / effort.lanes()),
-            effort,
-            1,
-            new TreeMap<>(),
-            List.of(),
-            new TreeMap<>(costs),
-            busyNanos * effort.lanes(),
-            ReviewNeed.NONE,
-            new EpochTimes(0, 0, 0, 0, 0, busyNanos, 0, busyNanos));
+    EpochResult result = result(effort, costs, busyNanos, busyNanos);
     long closedNanos = nowNanos;
     nowNanos += busyNanos + waitNanos;
     var _ = steering.sealed(plan, catalog, latest, List.of(result), closedNanos, nowNanos);
     return result;
+  }
+
+  /** Makes the result of lanes that took some time, and had a CPU for a part of it. */
+  static EpochResult result(
+      ReadingEffort effort, Map<RelationId, ViewCost> costs, long busyNanos, long cpuNanos) {
+    return new EpochResult(
+        1,
+        List.of(),
+        List.of(),
+        (int) (effort.events() / effort.lanes()),
+        effort,
+        1,
+        new TreeMap<>(),
+        List.of(),
+        new TreeMap<>(costs),
+        cpuNanos * effort.lanes(),
+        ReviewNeed.NONE,
+        new EpochTimes(0, 0, 0, 0, 0, busyNanos, 0, busyNanos));
   }
 
   void trail(long lagMillis) {

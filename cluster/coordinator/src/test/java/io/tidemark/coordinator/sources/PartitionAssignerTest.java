@@ -60,10 +60,29 @@ class PartitionAssignerTest {
     next();
     follow(100, 100, 100);
 
-    readers.level();
+    readers.level(false);
     assertThat(counts(next())).containsExactly(30, 30, 4);
-    IntStream.range(0, 10).forEach(_ -> readers.level());
+    IntStream.range(0, 10).forEach(_ -> readers.level(false));
     assertThat(counts(next())[2]).isBetween(19, 22);
+  }
+
+  @Test
+  void manyMembersSaveTheirMovesUpWhileEachWouldStopAllReading() {
+    int[] weights = new int[60];
+    Arrays.fill(weights, 100);
+    follow(weights);
+    int[] before = next();
+    int moves = 0;
+    for (int review = 0; review < 30; review++) {
+      Arrays.fill(weights, 100);
+      weights[before[0]] = 10;
+      follow(weights);
+      readers.level(true);
+      int[] after = next();
+      moves += Arrays.equals(before, after) ? 0 : 1;
+      before = after;
+    }
+    assertThat(moves).isEqualTo(3);
   }
 
   @Test
@@ -75,7 +94,7 @@ class PartitionAssignerTest {
     for (int second = 0; second < 10; second++) {
       Arrays.setAll(ends, partition -> ends[partition] + (partition == 0 ? 630_000 : 10_000));
       readers.weigh(SOURCE, ends, List.of(ends));
-      readers.level();
+      readers.level(false);
       assertThat(next()[0]).isEqualTo(reader);
     }
 
@@ -91,7 +110,7 @@ class PartitionAssignerTest {
     for (int second = 0; second < 10; second++) {
       Arrays.setAll(ends, p -> ends[p] + (p == 0 || p == 4 ? 630_000 : 10_000));
       readers.weigh(SOURCE, ends, List.of(ends));
-      readers.level();
+      readers.level(false);
       dealt = next();
     }
     assertThat(dealt[4]).isNotEqualTo(dealt[0]);

@@ -1,0 +1,74 @@
+package io.tidemark.coordinator.pacing;
+
+import static io.tidemark.coordinator.pacing.ModelWorker.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingEffort;
+import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What one worker among many does to the size of an epoch. */
+class ManyWorkersTest {
+  private final ModelWorker model = new ModelWorker();
+
+  @ParameterizedTest
+  @CsvSource({
+    "one of many is held up, 100, 20, 400000",
+    "one of many has a hot key, 100, 400, 100000",
+    "one of three is held up, 3, 20, 100000"
+  })
+  void onlyItsOwnWorkLetsOneOfManyCutTheBudget(
+      String what, int workers, long cpuMillis, int events) {
+    List<EpochResult> results = new ArrayList<>(Collections.nCopies(workers - 1, result(100, 20)));
+    results.add(result(400, cpuMillis));
+    seal(results);
+
+    assertThat(model.allocate().laneEvents()).as(what).isEqualTo(events);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"31, 200000", "32, 400000"})
+  void manyTakeABacklogInLongerEpochs(int workers, int events) {
+    seal(Collections.nCopies(workers, result(400, 400)));
+    assertThat(model.allocate().laneEvents()).isEqualTo(100_000);
+
+    model.trail(60_000);
+    assertThat(model.allocate().laneEvents()).isEqualTo(events);
+  }
+
+  @Test
+  void aFirstReaderIsTriedWithLittleAndLaterOnesAreLikeTheOthers() {
+    ReadingCapacity capacity = new ReadingCapacity();
+    List<NodeId> members = Stream.of("a", "b", "c", "new").map(NodeId::new).toList();
+    assertThat(capacity.offsets(members, 100_000)).containsOnly(1000);
+
+    for (int i = 0; i < 3; i++) {
+      int events = 10_000 * (i + 1);
+      capacity.observe(members.get(i), events, new ReadingEffort(1, events, 0, 0.5));
+    }
+    assertThat(capacity.offsets(members, 100_000)).containsExactly(20_000, 40_000, 60_000, 40_000);
+  }
+
+  private static EpochResult result(long busyMillis, long cpuMillis) {
+    return ModelWorker.result(
+        new ReadingEffort(1, 100_000, 0, 0.01), Map.of(), busyMillis * MILLI, cpuMillis * MILLI);
+  }
+
+  private void seal(List<EpochResult> results) {
+    for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
+      long closedNanos = model.nowNanos;
+      model.nowNanos += 400 * MILLI;
+      var _ =
+          model.steering.sealed(
+              ModelWorker.PLAIN, model.catalog, model.latest, results, closedNanos, model.nowNanos);
+    }
+  }
+}
