@@ -23,6 +23,10 @@ public final class LinkProbes {
   private static final int MOST_AWAITED = 2;
 
   private static final int SAMPLES = 4;
+
+  /** Beyond so many, one sample from each tells what is usual, and more would add to the delay. */
+  private static final int MANY_MEMBERS = 32;
+
   private static final int MOST_PEERS = 10;
 
   /** A peer that has not answered for so long is down or cut off, which others deal with. */
@@ -93,7 +97,8 @@ public final class LinkProbes {
       List<NodeId> members = placement.memberNodes();
       int own = members.indexOf(network.self());
       peers.values().forEach(peer -> peer.isSample = false);
-      for (int i = 1; i <= Math.min(members.size(), SAMPLES); i++) {
+      int samples = members.size() > MANY_MEMBERS ? 1 : Math.min(members.size(), SAMPLES);
+      for (int i = 1; i <= samples; i++) {
         watch(members.get((own + i) % members.size()), true);
       }
     }

@@ -446,7 +446,6 @@ public final class Worker {
   private Duration tick() {
     inGeneration(Generation::tick);
     Timings timings = placement.grid().timings();
-    // While commits come on time, nothing has to be sent again.
     boolean isOnTime = platform.clock().nanos() - noticeNanos < timings.resend().toNanos();
     Generation current = generation;
     ToWorker.Committed notice = committed;
@@ -454,8 +453,7 @@ public final class Worker {
         !resting && (!isOnTime || (notice != null && timings.isBehind(notice.lagMillis())));
     links.tick(
         isLate && current != null ? current.work().waitingFor().nodes() : List.of(), placement);
-    Duration pause = isOnTime ? Collections.max(List.of(TICK, timings.heartbeat())) : TICK;
-    return resting ? RESTING_TICK : pause;
+    return resting ? RESTING_TICK : Collections.max(List.of(TICK, timings.heartbeat()));
   }
 
   private StatusReports.Standing standing() {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Chooses the worker that passes each shard's deltas on to a serving node, and keeps asking it to.
@@ -20,11 +21,18 @@ import java.util.TreeMap;
 public final class Feeders {
   private static final long RENEWAL_NANOS = Timings.RESTING_HEARTBEAT.toNanos();
 
+  /** All queries wait behind a burst of renewals, so many workers that answer take turns. */
+  private static final int RENEWED_AT_ONCE = 100;
+
+  /** Each is still asked three times before its feed would lapse. */
+  private static final int MOST_TURNS = 3;
+
   private final Network network;
   private final Clock clock;
   private final SortedMap<NodeId, Feeder> feeders = new TreeMap<>();
   private Placement placement = Placement.NONE;
   private long renewedNanos;
+  private long renewals;
 
   private static final class Feeder {
     final BitSet chosen = new BitSet();
@@ -32,8 +40,15 @@ public final class Feeders {
     /** Its shards before the last renewal. It goes on sending those, so a change leaves no gap. */
     BitSet former = new BitSet();
 
+    BitSet asked = new BitSet();
     long position;
     int unansweredRenewals;
+
+    BitSet wanted() {
+      BitSet shards = (BitSet) chosen.clone();
+      shards.or(former);
+      return shards;
+    }
   }
 
   public Feeders(Network network, Clock clock) {
@@ -45,19 +60,23 @@ public final class Feeders {
   public void place(Placement next) {
     placement = next;
     feeders.keySet().retainAll(next.addresses().keySet());
-    subscribe();
+    subscribe(_ -> false);
   }
 
   /** Renews the requests if that is due. Without this they lapse. */
   public void tick() {
     if (clock.nanos() - renewedNanos >= RENEWAL_NANOS) {
       renewedNanos = clock.nanos();
+      int turns = Math.clamp(feeders.size() / RENEWED_AT_ONCE, 1, MOST_TURNS);
+      long turn = renewals++;
       for (Feeder feeder : feeders.values()) {
         feeder.former = (BitSet) feeder.chosen.clone();
         feeder.chosen.clear();
-        feeder.unansweredRenewals++;
+        if (turn++ % turns == 0 || feeder.unansweredRenewals > 0) {
+          feeder.unansweredRenewals++;
+        }
       }
-      subscribe();
+      subscribe(feeder -> feeder.unansweredRenewals > 0);
     }
   }
 
@@ -73,11 +92,15 @@ public final class Feeders {
   }
 
   /** Workers without shards are asked too, which shows when a silent one is back. */
-  private void subscribe() {
+  private void subscribe(Predicate<Feeder> isDue) {
     for (int shard = 0; shard < placement.shards().size(); shard++) {
       feeders.computeIfAbsent(choose(shard), _ -> new Feeder()).chosen.set(shard);
     }
-    feeders.forEach(this::ask);
+    feeders.forEach((worker, feeder) -> {
+      if (isDue.test(feeder) || !feeder.wanted().equals(feeder.asked)) {
+        ask(worker, feeder);
+      }
+    });
   }
 
   /** A replica that is no longer assigned will stop getting deltas before this node hears of it. */
@@ -100,8 +123,7 @@ public final class Feeders {
   }
 
   private void ask(NodeId worker, Feeder feeder) {
-    BitSet shards = (BitSet) feeder.chosen.clone();
-    shards.or(feeder.former);
-    network.send(worker, Channel.FEED, new FeedMessage.Subscribe(shards, feeder.position));
+    feeder.asked = feeder.wanted();
+    network.send(worker, Channel.FEED, new FeedMessage.Subscribe(feeder.asked, feeder.position));
   }
 }
