@@ -17,6 +17,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.WorkerReport;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
@@ -65,6 +66,12 @@ final class ClusterReporter {
     return usage.costs(catalog);
   }
 
+  WorkerReport workers(ClusterState state, Leader leader) {
+    return new WorkerReport(
+        progress(state.placement(), leader.stragglers()),
+        usage.storage(state.history().newestCatalog()));
+  }
+
   ClusterReport report(
       ClusterState state, Leader leader, NodeRegistry register, Announcer announcer) {
     List<NodeId> coordinators = register.voters();
@@ -95,9 +102,7 @@ final class ClusterReporter {
             .filter(source -> !source.building())
             .map(new SourceReporter(state, leader.watch(), workers)::report)
             .toList(),
-        progress(state.placement(), leader.stragglers()),
         leader.decisions(),
-        usage.storage(state.history().newestCatalog()),
         pins(state.history()),
         leader.meter().report(announcer.servedCatalog()),
         leader.sinks().report(),
@@ -105,7 +110,7 @@ final class ClusterReporter {
         leader.archives.report());
   }
 
-  private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {
+  private List<WorkerReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {
     Map<NodeId, Integer> weights =
         placement.members().stream()
             .collect(Collectors.toMap(Placement.Member::node, Placement.Member::weight));
@@ -114,7 +119,7 @@ final class ClusterReporter {
           ToCoordinator.WorkerStatus status = workers.status(node);
           boolean holdsBack =
               stragglers.contains(node) && status.work().waitingFor().nodes().isEmpty();
-          return new ClusterReport.Progress(
+          return new WorkerReport.Progress(
               node,
               holdsBack,
               status.work(),
@@ -193,6 +198,9 @@ final class ClusterReporter {
     } else {
       state = "up";
       detail = node.equals(self) ? leader.obstacle() : null;
+      if (detail == null && leader.isRelieved(node)) {
+        detail = "it leads nothing, because its machine is short of CPU time";
+      }
     }
     return new NodeReport(
         node, roles, state, node.equals(self), led, inSync, detail, isDown ? null : release);

@@ -95,6 +95,8 @@ record GatewayRequests(
       answer(gateway, id, reporter.report(state, leader, register, announcer));
     } else if (command instanceof Command.ReportCosts) {
       answer(gateway, id, reporter.costs(state.history().newestCatalog()));
+    } else if (command instanceof Command.ReportWorkers) {
+      answer(gateway, id, reporter.workers(state, leader));
     } else if (command instanceof Command.ReportSteps) {
       answer(gateway, id, leader.trace.report());
     } else if (command instanceof Command.ReportAudit) {

@@ -211,6 +211,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return placementManager.awaitsReplicas(node, state.placement());
   }
 
+  boolean isRelieved(NodeId node) {
+    return placementManager.trust().isRelieved(node);
+  }
+
   @Nullable String whyLeftOut(NodeId node) {
     return placementManager.trust().whyLeftOut(node);
   }

@@ -5,9 +5,9 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.state.ViewWork;
-import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.WorkerReport;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -40,8 +40,8 @@ final class WorkerUsage {
     }
   }
 
-  List<ClusterReport.Stored> storage(Catalog catalog) {
-    List<ClusterReport.Stored> rows = new ArrayList<>();
+  List<WorkerReport.Stored> storage(Catalog catalog) {
+    List<WorkerReport.Stored> rows = new ArrayList<>();
     forEachHolding((node, bytes) -> {
       RelationId id = bytes.relation();
       String name =
@@ -49,7 +49,7 @@ final class WorkerUsage {
               ? null
               : ownerOf(id, catalog).map(Relation::name).orElse("(dropped)");
       rows.add(
-          new ClusterReport.Stored(
+          new WorkerReport.Stored(
               node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
     });
     return rows;

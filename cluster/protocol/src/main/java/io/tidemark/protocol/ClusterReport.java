@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterReport(
     List<NodeReport> nodes,
     List<SourceReport> sources,
-    List<Progress> progress,
     List<Decision> decisions,
-    List<Stored> storage,
     List<Held> pins,
     List<BuildReport> builds,
     List<SinkReport> sinks,
@@ -52,16 +50,8 @@ public record ClusterReport(
       @Nullable String error,
       @Nullable Long ageMicros) {}
 
-  /** What one worker does for the next epoch to commit. */
-  public record Progress(
-      NodeId node, boolean holdsBack, ToCoordinator.Work work, double busy, int weight) {}
-
   /** What one of the leader's controllers has decided, for one worker or for all. */
   public record Decision(String name, @Nullable NodeId node, long value) {}
-
-  /** Bytes that one worker holds for one purpose, and for one relation unless all share them. */
-  public record Stored(
-      NodeId node, @Nullable String relation, String purpose, long memoryBytes, long diskBytes) {}
 
   /** An epoch below the floor, and who keeps it readable. */
   public record Held(long epoch, String holder) {}

@@ -71,6 +71,9 @@ public sealed interface Command {
   /** Asks the leader for the {@link CostReport}. */
   record ReportCosts() implements Command {}
 
+  /** Asks the leader for the {@link WorkerReport}. */
+  record ReportWorkers() implements Command {}
+
   /** Asks the leader for the {@link StepReport}. */
   record ReportSteps() implements Command {}
 

@@ -20,6 +20,7 @@ import io.tidemark.protocol.ShardResponse;
 import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
+import io.tidemark.protocol.WorkerReport;
 import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
@@ -342,6 +343,10 @@ public final class ClusterClient implements Cluster {
 
   CompletableFuture<CostReport> costs() {
     return commands.run(new Command.ReportCosts(), CostReport.class, Outcomes.NO_LEADER);
+  }
+
+  CompletableFuture<WorkerReport> workers() {
+    return commands.run(new Command.ReportWorkers(), WorkerReport.class, Outcomes.NO_LEADER);
   }
 
   CompletableFuture<StepReport> steps() {

@@ -198,6 +198,12 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.VIEW_COSTS.id())) {
       return client.costs().thenApply(SystemRows::viewCosts);
     }
+    if (table.id().equals(SystemRelations.PROGRESS.id())) {
+      return client.workers().thenApply(SystemRows::progress);
+    }
+    if (table.id().equals(SystemRelations.STORAGE.id())) {
+      return client.workers().thenApply(SystemRows::storage);
+    }
     if (table.id().equals(SystemRelations.EPOCH_STEPS.id())) {
       return client.steps().thenApply(SystemRows::epochSteps);
     }

@@ -19,6 +19,7 @@ import io.tidemark.protocol.Incident;
 import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.WorkerReport;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;
@@ -51,12 +52,8 @@ final class SystemRows {
           SystemRows::archives,
           SystemRelations.ARCHIVE_OFFSETS.id(),
           SystemRows::archiveOffsets,
-          SystemRelations.PROGRESS.id(),
-          SystemRows::progress,
           SystemRelations.DECISIONS.id(),
           SystemRows::decisions,
-          SystemRelations.STORAGE.id(),
-          SystemRows::storage,
           SystemRelations.PINS.id(),
           SystemRows::pins,
           SystemRelations.BUILDS.id(),
@@ -85,9 +82,9 @@ final class SystemRows {
     return requireNonNull(REPORTED.get(table.id())).apply(report);
   }
 
-  private static Batch progress(ClusterReport report) {
+  static Batch progress(WorkerReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (ClusterReport.Progress worker : report.progress()) {
+    for (WorkerReport.Progress worker : report.progress()) {
       ToCoordinator.Work work = worker.work();
       rows.add(
           row(
@@ -110,7 +107,7 @@ final class SystemRows {
     return batch(SystemRelations.DECISIONS, rows);
   }
 
-  private static Batch storage(ClusterReport report) {
+  static Batch storage(WorkerReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     report
         .storage()

@@ -112,6 +112,6 @@ public final class Broadcast {
 
   /** A worker without a store takes no placement, and so knows no other worker's address. */
   private boolean isFit(NodeId node) {
-    return workers.isPrompt(node) && workers.isUp(node) && !trust.isLeftOut(node);
+    return workers.isPrompt(node) && trust.mayLead(node);
   }
 }

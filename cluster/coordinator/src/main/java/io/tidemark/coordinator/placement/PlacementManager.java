@@ -232,10 +232,11 @@ public final class PlacementManager {
   /** Applies the rule that moves work, and waits for replicas that trail. */
   private void review(Placement placement, long committedEpoch, boolean behind) {
     latecomers.review(placement, index(placement), committedEpoch);
-    weights.review(
+    Map<NodeId, Double> busy =
         leads.ready(placement, placement.shards()).stream()
-            .collect(Collectors.toMap(node -> node, node -> workers.status(node).strain().busy())),
-        behind);
+            .collect(Collectors.toMap(node -> node, node -> workers.status(node).strain().busy()));
+    weights.review(busy, behind);
+    trust.reviewMachines(busy.values(), slow.areCommitsLate());
   }
 
   /**

@@ -3,9 +3,12 @@ package io.tidemark.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ public final class ReliableWorkers {
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final Probation<Life> probation;
+  private final StarvedMachines starved;
   private final Clock clock;
   private final Map<NodeId, Cause> causes = new HashMap<>();
   private Set<NodeId> cutOff = Set.of();
@@ -38,6 +42,19 @@ public final class ReliableWorkers {
     this.workers = workers;
     this.leavers = leavers;
     probation = new Probation<>(clock, PlacementLimits.FIRST_PROBATION);
+    starved = new StarvedMachines(clock);
+  }
+
+  /** Has {@link StarvedMachines} judge the workers' latest reports. */
+  void reviewMachines(Collection<Double> busy, boolean areCommitsLate) {
+    Map<String, List<Long>> stops = new HashMap<>();
+    for (NodeId node : workers.up()) {
+      WorkerStatus status = workers.status(node);
+      stops
+          .computeIfAbsent(status.machine(), _ -> new ArrayList<>())
+          .add(status.delays().stoppedNanos());
+    }
+    starved.review(stops, busy, areCommitsLate);
   }
 
   /** Stops relying on a node that is up but holds commits back, or keeps it out. */
@@ -111,8 +128,14 @@ public final class ReliableWorkers {
         && leftOutFor(node).compareTo(PlacementLimits.FIRST_PROBATION) >= 0;
   }
 
-  boolean mayLead(NodeId node) {
-    return isTrusted(node) && !isLeftOut(node);
+  /** Returns whether a node may lead shards, read partitions and relay. */
+  public boolean mayLead(NodeId node) {
+    return isTrusted(node) && !isLeftOut(node) && !isRelieved(node);
+  }
+
+  /** Returns whether a node is up, on a machine that is too short of CPU time to lead. */
+  public boolean isRelieved(NodeId node) {
+    return workers.isUp(node) && starved.isRelieved(workers.status(node).machine());
   }
 
   /** Returns whether a node is up, and on probation. */

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
  * not at most of the others too.
  */
 public final class StallDetector {
+  private static final int OVERHEADS_PER_ROLLBACK = 8;
 
   private final Clock clock;
 
@@ -132,9 +133,10 @@ public final class StallDetector {
    * than to wait long for a slow worker.
    */
   public static boolean isSlowToHandOver(Duration waited, long overdueNanos, Timings timings) {
-    // A large cluster's rollback costs more.
-    long patienceNanos = PlacementLimits.LATE_COMMIT_NANOS + 4 * timings.overhead().toNanos();
-    return waited.toNanos() > patienceNanos && overdueNanos > timings.roundTrip().toNanos();
+    // A large cluster takes seconds over a rollback, so it lets commits that do come go on.
+    long rollbackNanos = OVERHEADS_PER_ROLLBACK * timings.overhead().toNanos();
+    return waited.toNanos() > PlacementLimits.LATE_COMMIT_NANOS
+        && overdueNanos > timings.roundTrip().toNanos() + rollbackNanos;
   }
 
   /**

@@ -421,6 +421,7 @@ public final class ClusterState {
             Command.ReportCosts _,
             Command.ReportAudit _,
             Command.ReportSteps _,
+            Command.ReportWorkers _,
             Command.ReportLastDay _,
             Command.Administer _ ->
             throw new InvariantViolation(request.command() + " was logged as it came");

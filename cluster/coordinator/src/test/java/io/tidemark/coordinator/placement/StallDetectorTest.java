@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.coordinator.placement.StallDetector.Verdict;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -42,6 +43,17 @@ class StallDetectorTest {
   void cyIsBlamedAfterASecondIfBothOthersLackHerRows() {
     assertThat(stall(Map.of(ANN, waitsFor(CY), BOB, waitsFor(CY)), false, List.of()))
         .isEqualTo(new Outcome(1050, new Verdict(List.of(CY), true)));
+  }
+
+  @Test
+  void withGroupsAHandOverIsWaitedForAsLongAsARollbackWouldTake() {
+    Timings grouped = new WorkerGroups(List.of(List.of(ANN), List.of(BOB))).timings();
+    Duration out = Duration.ofSeconds(10);
+    long second = Duration.ofSeconds(1).toNanos();
+
+    assertThat(StallDetector.isSlowToHandOver(out, second, Timings.DIRECT)).isTrue();
+    assertThat(StallDetector.isSlowToHandOver(out, 4 * second, grouped)).isFalse();
+    assertThat(StallDetector.isSlowToHandOver(out, 5 * second, grouped)).isTrue();
   }
 
   @Test

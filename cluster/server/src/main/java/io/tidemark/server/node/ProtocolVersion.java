@@ -16,6 +16,7 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.protocol.ToNode;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.protocol.WorkerReport;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.codec.Schema;
@@ -59,6 +60,7 @@ public final class ProtocolVersion {
           ClusterReport.class,
           CostReport.class,
           StepReport.class,
+          WorkerReport.class,
           LastDay.class,
           Fragment.class,
           Statement.Write.class);
