@@ -26,7 +26,8 @@ The median machine read under 10 ms. Those that lost 0.7 of their two cores read
 | --- | --- | --- |
 | The limit | 100 ms. Machines just below it were most often the last. | 70 ms |
 | The term | 30 s. The same machines came back and went again, one of them three times, and each change of a relay costs an epoch half a second of handshakes. | 2 minutes |
-| Room | Most lanes under 60% busy. At 64 large workers in a backlog, that kept two machines idle that had stood out only while their code was cold. | The median under 40%, and a term ends when there is none |
+
+We also tried to end a term as soon as the machine was quiet and the median lane was over 40% busy, since two of 64 large workers had stayed idle through a backlog for nothing. That swung: a machine is quiet because it was relieved. There were 20 reliefs in 100 s, four of them of one machine.
 
 A shard whose three replicas all lie on relieved machines keeps its leader. A new leader of the coordinators starts with no machine relieved.
 

@@ -55,12 +55,6 @@ public record Allocation(
   /** A lane tries so many events of unknown cost. A fixed cost must not leave it fewer either. */
   private static final int FEWEST_EVENTS = 250;
 
-  /**
-   * From so many on, a backlog's epochs may be twice as long. Each worker sends each other one rows
-   * in every epoch, and another is the slowest in each.
-   */
-  private static final int MANY_WORKERS = 32;
-
   private static final int FIRST_SHARDS = 4;
 
   /** Works the allocation out. */
@@ -73,8 +67,7 @@ public record Allocation(
         now.hasBystanders() || !timings.isBehind(now.lagMillis())
             ? 0
             : (double) MILLISECONDS.toNanos(now.lagMillis()) / Timings.EPOCHS_IN_FLIGHT;
-    int stretch = timings.equals(Timings.DIRECT) && now.workers() >= MANY_WORKERS ? 2 : 1;
-    double affordable = Math.min(lost, 2 * Math.max(stretch * AIM_NANOS, fixed));
+    double affordable = Math.min(lost, 2 * Math.max(AIM_NANOS, fixed));
     double aim =
         Math.max(
             now.hasBystanders() ? BYSTANDERS_AIM_NANOS : AIM_NANOS, Math.max(fixed, affordable));
@@ -85,7 +78,7 @@ public record Allocation(
                 Math.max(now.events().trustedRowsIn(aim), worthwhileRows(now.events(), lost)),
                 now.elapsed().rowsIn(LONGEST_NANOS)),
             now.events().floor(isFarBehind ? PlacementLimits.LEAST_LANE_EVENTS : FEWEST_EVENTS),
-            stretch * mostRows(now.events()));
+            mostRows(now.events()));
     long deadline = timings.overhead().toNanos() + (long) Math.max(AIM_NANOS, aim);
 
     // Replicas catch up in the last part of a commit's time, which the next epoch can overlap.

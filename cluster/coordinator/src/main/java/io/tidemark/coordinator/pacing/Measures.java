@@ -20,7 +20,6 @@ record Measures(
     long lagMillis,
     boolean isCatchingUp,
     boolean hasBystanders,
-    int workers,
     int lanes,
     Times times,
     Price events,

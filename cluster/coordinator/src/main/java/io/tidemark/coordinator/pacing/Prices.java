@@ -38,7 +38,6 @@ final class Prices {
   private Price lastEvents = GUESS;
   private Price elapsed = GUESS;
   private Price shards = Price.UNKNOWN;
-  private int workers = 1;
   private int lanes = 1;
   private Map<RelationId, Price> views = Map.of();
   private Map<RelationId, Price> builds = Map.of();
@@ -78,7 +77,6 @@ final class Prices {
     double usualNanos = usualNanos(results);
     results.forEach(result -> bill.add(result, usualNanos));
     keep(sealed, new Sealed(workNanos, bill.busyNanos, bill.share, bill.events, bill.views));
-    workers = results.size();
     lanes = results.stream().mapToInt(result -> result.effort().lanes()).reduce(1, Math::max);
     events =
         bill.events.after(
@@ -158,10 +156,6 @@ final class Prices {
 
   private double mean(ToDoubleFunction<Sealed> figure) {
     return sealed.stream().mapToDouble(figure).average().orElse(0);
-  }
-
-  int workers() {
-    return workers;
   }
 
   int lanes() {

@@ -74,7 +74,6 @@ public final class Steering {
             lagMillis,
             yields(),
             bystandersNanos.isPresent(),
-            prices.workers(),
             prices.lanes(),
             prices.times(),
             prices.events(),

@@ -32,9 +32,6 @@ final class StarvedMachines {
   /** A machine with less to do waits less, and a host's troubles come in spells. */
   private static final long TERM_NANOS = Duration.ofMinutes(2).toNanos();
 
-  /** Others take on up to twice their work. Beyond this, {@link Weights} shares it out better. */
-  private static final double MOST_BUSY = 0.4;
-
   /** How much of the past a review keeps. */
   private static final double FADING = 0.75;
 
@@ -74,10 +71,8 @@ final class StarvedMachines {
     double limit = NOTICED_NANOS + FACTOR * median(stoppedNanos.values());
     long now = clock.nanos();
     relieved.replaceAll((machine, then) -> FACTOR * nanosOf(machine) > limit ? now : then);
-    boolean hasRoom = !busy.isEmpty() && median(busy) < MOST_BUSY;
-    long termNanos = hasRoom ? TERM_NANOS : 0;
-    relieved.values().removeIf(then -> now - then > termNanos);
-    if (hasRoom && areCommitsLate) {
+    relieved.values().removeIf(then -> now - then > TERM_NANOS);
+    if (areCommitsLate && !busy.isEmpty() && median(busy) < PlacementLimits.ROOMY) {
       stoppedNanos.keySet().stream()
           .filter(machine -> nanosOf(machine) > limit && !isRelieved(machine))
           .sorted(Comparator.comparingDouble(this::nanosOf).reversed())

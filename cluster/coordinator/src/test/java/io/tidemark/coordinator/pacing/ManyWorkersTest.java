@@ -34,16 +34,6 @@ class ManyWorkersTest {
     assertThat(model.allocate().laneEvents()).as(what).isEqualTo(events);
   }
 
-  @ParameterizedTest
-  @CsvSource({"31, 200000", "32, 400000"})
-  void manyTakeABacklogInLongerEpochs(int workers, int events) {
-    seal(Collections.nCopies(workers, result(400, 400)));
-    assertThat(model.allocate().laneEvents()).isEqualTo(100_000);
-
-    model.trail(60_000);
-    assertThat(model.allocate().laneEvents()).isEqualTo(events);
-  }
-
   @Test
   void aFirstReaderIsTriedWithLittleAndLaterOnesAreLikeTheOthers() {
     ReadingCapacity capacity = new ReadingCapacity();

@@ -49,7 +49,7 @@ class StarvedMachinesTest {
     stopAll(0);
     stop("m2", 300);
     assertThat(after(10, IDLE, false)).isEmpty();
-    assertThat(after(10, 0.5, true)).isEmpty();
+    assertThat(after(10, 0.7, true)).isEmpty();
     stops.remove("m0");
     assertThat(after(10, IDLE, true)).isEmpty();
   }
@@ -68,17 +68,12 @@ class StarvedMachinesTest {
   }
 
   @Test
-  void itComesBackAfterTwoMinutesWithoutTroubleOrOnceItIsNeeded() {
+  void itComesBackAfterTwoMinutesWithoutTrouble() {
     stop("m2", 200);
     assertThat(after(300, IDLE, true)).containsExactly("m2");
     stopAll(0);
     assertThat(after(120, IDLE, true)).containsExactly("m2");
     assertThat(after(10, IDLE, true)).isEmpty();
-
-    stop("m2", 200);
-    assertThat(after(10, IDLE, true)).containsExactly("m2");
-    stopAll(0);
-    assertThat(after(10, 0.5, true)).isEmpty();
   }
 
   private void stopAll(long millis) {
