@@ -99,7 +99,13 @@ final class Privileges {
           case Statement.CopyOut copy -> copy.options().get(BackupDefinition.URL);
           default -> null;
         };
-    if (url != null && !url.startsWith("s3://")) {
+    if (url != null && url.startsWith("s3://")) {
+      // The node connects to whatever endpoint the statement names.
+      judge.require(
+          plan.statement() instanceof Statement.CopyIn
+              ? BuiltInRole.PG_CREATE_SOURCE
+              : BuiltInRole.PG_CREATE_SINK);
+    } else if (url != null) {
       judge.requireAdministrator("name the nodes' folders");
     }
     for (SessionCall call : plan.calls()) {
