@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A source's files as a log. Their groups of rows are dealt, in the order in which they were found,
- * to the partition that has the fewest rows, and an offset counts a partition's rows. That rule and
+ * A source's files as a log. Their groups of rows are dealt, each in its turn, to
+ * the partition that has the fewest rows, and an offset counts a partition's rows. That rule and
  * the packed bytes are a stored format.
  */
 final class FileLog {
@@ -46,7 +46,7 @@ final class FileLog {
    *
    * @param firstRow how many rows its file has before it
    */
-  record Piece(int file, int group, long firstRow, long from, long to) {}
+  record Piece(int turn, int file, int group, long firstRow, long from, long to) {}
 
   FileLog(List<FoundFile> files, int partitionCount) {
     this.files = files;
@@ -55,17 +55,24 @@ final class FileLog {
     Queue<Integer> shortest =
         new PriorityQueue<>(Comparator.<Integer>comparingLong(p -> ends[p]).thenComparing(p -> p));
     IntStream.range(0, partitionCount).forEach(shortest::add);
+    record Group(int turn, int file, int index, long firstRow, int rows) {}
+    List<Group> groups = new ArrayList<>();
     for (int file = 0; file < files.size(); file++) {
+      int[] turns = files.get(file).groupTurns();
       int[] rows = files.get(file).groupRows();
       long firstRow = 0;
       for (int group = 0; group < rows.length; firstRow += rows[group++]) {
         if (rows[group] > 0) {
-          int p = shortest.remove();
-          partitions.get(p).add(new Piece(file, group, firstRow, ends[p], ends[p] + rows[group]));
-          ends[p] += rows[group];
-          shortest.add(p);
+          groups.add(new Group(turns[group], file, group, firstRow, rows[group]));
         }
       }
+    }
+    groups.sort(Comparator.comparingInt(Group::turn));
+    for (Group group : groups) {
+      int p = shortest.remove();
+      partitions.get(p).add(new Piece(group.turn, group.file, group.index, group.firstRow, ends[p], ends[p] + group.rows));
+      ends[p] += group.rows;
+      shortest.add(p);
     }
   }
 
@@ -89,7 +96,7 @@ final class FileLog {
     List<Piece> pieces = partitions.get(partition);
     int found =
         Collections.binarySearch(
-            pieces, new Piece(0, 0, 0, offset, 0), Comparator.comparingLong(Piece::from));
+            pieces, new Piece(0, 0, 0, 0, offset, 0), Comparator.comparingLong(Piece::from));
     return pieces.get(found >= 0 ? found : -found - 2);
   }
 
@@ -117,8 +124,9 @@ final class FileLog {
         out.writeInt(file.footerChecksum());
         out.writeInt(file.checksum());
         out.writeInt(file.groupRows().length);
-        for (int rows : file.groupRows()) {
-          out.writeInt(rows);
+        for (int group = 0; group < file.groupRows().length; group++) {
+          out.writeInt(file.groupRows()[group]);
+          out.writeInt(file.groupTurns()[group]);
         }
         out.writeBoolean(file.isVoid());
       }
@@ -144,10 +152,12 @@ final class FileLog {
         int footerChecksum = in.readInt();
         int checksum = in.readInt();
         int[] rows = new int[in.readInt()];
+        int[] turns = new int[rows.length];
         for (int group = 0; group < rows.length; group++) {
           rows[group] = in.readInt();
+          turns[group] = in.readInt();
         }
-        files.add(new FoundFile(object, footerChecksum, checksum, rows, in.readBoolean()));
+        files.add(new FoundFile(object, footerChecksum, checksum, rows, turns, in.readBoolean()));
       }
       return files;
     } catch (IOException e) {

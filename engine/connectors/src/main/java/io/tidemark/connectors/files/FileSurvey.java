@@ -1,11 +1,10 @@
 package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.SourceType;
-import io.tidemark.connectors.parquet.FileColumns;
-import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -34,11 +33,14 @@ final class FileSurvey {
 
   private final FilesSource source;
   private final FileFolder folder;
-  private final ReadingRoom room;
+  private final FileInspector inspector;
   private final Executor pool;
 
   /** What the footers said that no list has taken, so that they are read once. */
-  private final Map<ObjectStore.Version, FoundFile> opened = new ConcurrentHashMap<>();
+  private final Map<ObjectStore.Version, FileInspector.Finding> opened = new ConcurrentHashMap<>();
+
+  /** Whether all rows of those have been read. A view that is being built can fail instead. */
+  private boolean isProving;
 
   private final Map<ObjectStore.Version, ObjectStoreFailure> damaged = new ConcurrentHashMap<>();
 
@@ -53,7 +55,7 @@ final class FileSurvey {
   FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
     folder = source.folderIn(surroundings);
-    room = ReadingRoom.of(surroundings);
+    inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
     pool = surroundings.pool();
   }
 
@@ -71,6 +73,7 @@ final class FileSurvey {
         .forEach(object -> present.put(object.name(), object));
     BitSet unread = log.unreadAt(offsets);
     Map<Integer, ObjectStore.Version> rewritten = new HashMap<>();
+    List<Integer> gone = new ArrayList<>();
     List<FoundFile> files = new ArrayList<>(log.files);
     for (int i = 0; i < files.size(); i++) {
       FoundFile known = files.get(i);
@@ -80,7 +83,9 @@ final class FileSurvey {
       ObjectStore.Version now = present.remove(known.name());
       if (now == null && unread.get(i) && !isCounted) {
         files.set(i, known.voided());
-      } else if (now != null && unread.get(i) && !now.equals(known.object())) {
+      } else if (now == null) {
+        gone.add(i);
+      } else if (unread.get(i) && !now.equals(known.object())) {
         rewritten.put(i, now);
       }
     }
@@ -91,23 +96,65 @@ final class FileSurvey {
     fresh.addAll(present.values());
     Set<ObjectStore.Version> wanted = new HashSet<>(fresh);
     wanted.addAll(rewritten.values());
-    opened.keySet().retainAll(wanted);
+    opened.keySet().retainAll(isCounted && !isProving ? Set.of() : wanted);
+    isProving = isCounted;
     damaged.keySet().retainAll(retries ? Set.of() : wanted);
     damaged.values().removeIf(failure -> !failure.isLoss());
     openAll(wanted, isOver);
     rewritten.forEach((i, object) -> {
-      FoundFile now = opened.get(object);
-      if (now != null && now.hasFooterOf(files.get(i))) {
-        files.set(i, now);
+      FileInspector.Finding now = opened.get(object);
+      if (now != null && now.file().hasFooterOf(files.get(i))) {
+        files.set(i, now.file().withTurns(files.get(i).groupTurns()));
       } else if (!isCounted) {
         files.set(i, files.get(i).voided());
         fresh.add(object);
       }
     });
-    fresh.stream().map(opened::get).filter(Objects::nonNull).forEach(files::add);
+    List<FileInspector.Finding> found =
+        fresh.stream().map(opened::get).filter(Objects::nonNull).toList();
+    append(followMoves(found, gone, files), files);
     return new Result(
         files.equals(log.files) ? null : new FileLog(files, source.partitions()).pack(),
         fresh.stream().map(damaged::get).filter(Objects::nonNull).findFirst().orElse(null));
+  }
+
+  /** Gives the listed files that have moved their new names, and returns the other findings. */
+  private static List<FileInspector.Finding> followMoves(
+      List<FileInspector.Finding> found, List<Integer> gone, List<FoundFile> files) {
+    Map<FoundFile.Identity, Queue<Integer>> missed = new HashMap<>();
+    gone.forEach(i -> missed.computeIfAbsent(files.get(i).identity(), _ -> new ArrayDeque<>()).add(i));
+    List<FileInspector.Finding> others = new ArrayList<>();
+    for (FileInspector.Finding each : found) {
+      Queue<Integer> places = missed.get(each.file().identity());
+      if (places == null || places.isEmpty()) {
+        others.add(each);
+      } else {
+        int i = places.remove();
+        files.set(i, each.file().withTurns(files.get(i).groupTurns()));
+      }
+    }
+    return others;
+  }
+
+  /**
+   * Lists new files. Their groups take turns by their times and only then by their names, or a
+   * partition that has had October would find February late.
+   */
+  private static void append(List<FileInspector.Finding> found, List<FoundFile> files) {
+    record Group(long micros, int[] turns, int index) {}
+    int turn = files.stream().mapToInt(file -> file.groupRows().length).sum();
+    List<Group> groups = new ArrayList<>();
+    for (FileInspector.Finding each : found) {
+      int[] turns = new int[each.groupMicros().length];
+      for (int group = 0; group < turns.length; group++) {
+        groups.add(new Group(each.groupMicros()[group], turns, group));
+      }
+      files.add(each.file().withTurns(turns));
+    }
+    groups.sort(Comparator.comparingLong(Group::micros));
+    for (Group group : groups) {
+      group.turns[group.index] = turn++;
+    }
   }
 
   private void openAll(Set<ObjectStore.Version> objects, BooleanSupplier isOver) {
@@ -120,7 +167,7 @@ final class FileSurvey {
           for (var next = waiting.poll();
               next != null && !isOver.getAsBoolean();
               next = waiting.poll()) {
-            open(next);
+            open(next, isOver);
           }
         };
     CompletableFuture.allOf(
@@ -130,11 +177,9 @@ final class FileSurvey {
         .join();
   }
 
-  private void open(ObjectStore.Version object) {
+  private void open(ObjectStore.Version object, BooleanSupplier isOver) {
     try {
-      ParquetInput file = room.patiently(memory -> folder.open(object, memory));
-      var _ = new FileColumns(file, source.shape());
-      opened.put(object, FoundFile.of(file));
+      opened.put(object, inspector.inspect(object, isProving, isOver));
     } catch (ObjectStoreFailure e) {
       if (e.isPassing()) {
         throw e;

@@ -306,7 +306,7 @@ final class FilesReader implements SourceReader {
       idle.sort(
           Comparator.comparing(
               this::pieceOf,
-              Comparator.comparingInt(FileLog.Piece::file).thenComparingInt(FileLog.Piece::group)));
+              Comparator.comparingInt(FileLog.Piece::turn)));
       for (Partition partition : idle) {
         if (loading.size() == MOST_LOADS || !begin(partition, sink)) {
           break;

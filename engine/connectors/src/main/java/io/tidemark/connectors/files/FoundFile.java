@@ -1,20 +1,29 @@
 package io.tidemark.connectors.files;
 
+import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.runtime.ObjectStore;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A file as its source found it.
  *
  * @param checksum see {@link ParquetInput#checksum}
+ * @param groupTurns for each group, how many of the source's are dealt before it
  * @param isVoid whether its offsets hold nothing, since it went before any view had counted it
  */
 record FoundFile(
-    ObjectStore.Version object, int footerChecksum, int checksum, int[] groupRows, boolean isVoid) {
+    ObjectStore.Version object,
+    int footerChecksum,
+    int checksum,
+    int[] groupRows,
+    int[] groupTurns,
+    boolean isVoid) {
+  /** Returns one whose groups have yet to get their turns. */
   static FoundFile of(ParquetInput file) {
     return new FoundFile(
-        file.object(), file.footerChecksum(), file.checksum(), file.groupRows(), false);
+        file.object(), file.footerChecksum(), file.checksum(), file.groupRows(), new int[0], false);
   }
 
   String name() {
@@ -22,11 +31,23 @@ record FoundFile(
   }
 
   FoundFile voided() {
-    return new FoundFile(object, footerChecksum, checksum, groupRows, true);
+    return new FoundFile(object, footerChecksum, checksum, groupRows, groupTurns, true);
+  }
+
+  FoundFile withTurns(int[] turns) {
+    return new FoundFile(object, footerChecksum, checksum, groupRows, turns, isVoid);
   }
 
   /** Returns whether it can stand in for the other, as a mended copy does. */
   boolean hasFooterOf(FoundFile other) {
     return footerChecksum == other.footerChecksum && Arrays.equals(groupRows, other.groupRows);
+  }
+
+  /** What a file keeps if it is moved, and still gives the same rows. */
+  record Identity(long bytes, String version, int checksum, List<String> valuedFolders) {}
+
+  Identity identity() {
+    return new Identity(
+        object.bytes(), object.version(), checksum, FileColumns.valuedFolders(name()));
   }
 }

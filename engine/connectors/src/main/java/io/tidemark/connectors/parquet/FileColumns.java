@@ -45,16 +45,20 @@ public final class FileColumns {
               .formatted(file.url, names.stream().limit(20).collect(Collectors.joining(", "))));
     }
     List<String[]> pairs =
-        Stream.of(file.url.substring(0, file.url.lastIndexOf('/')).split("/", -1))
-            .filter(folder -> folder.contains("="))
-            .map(folder -> folder.split("=", 2))
-            .toList();
+        valuedFolders(file.url).stream().map(folder -> folder.split("=", 2)).toList();
     int[] given = match(matcher, pairs.stream().map(pair -> unescaped(pair[0])).toList());
     for (int column = 0; column < given.length; column++) {
       if (given[column] >= 0) {
         folders.put(column, unescaped(pairs.get(given[column])[1]));
       }
     }
+  }
+
+  /** Returns the folders of a file's path that can give a column its value. */
+  public static List<String> valuedFolders(String path) {
+    return Stream.of(path.substring(0, path.lastIndexOf('/') + 1).split("/", -1))
+        .filter(folder -> folder.contains("="))
+        .toList();
   }
 
   public long heapBytes() {

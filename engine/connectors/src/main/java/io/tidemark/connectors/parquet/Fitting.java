@@ -1,5 +1,11 @@
 package io.tidemark.connectors.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.types.Json;
+import io.tidemark.types.SqlState;
+import java.util.List;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
@@ -179,11 +185,31 @@ record Fitting(SqlType from, boolean isNested, SqlType to, ValueParser parser) {
       return;
     }
     Utf8.check(text, start, start + length);
+    if (requireNonNullElse(to.element(), to).kind() == Kind.INTERVAL) {
+      refuseNumbers(text, start, length);
+    }
     if (ValueParser.takesJson(to) && !isNested && from.kind() != Kind.JSON) {
       Decimals.checkCheap(to, text, start, length);
       TextFormat.parse(to, text, start, length, into);
     } else {
       parser.parse(to, text, start, length, into);
+    }
+  }
+
+  /** Arrow and Spark store a duration as a bare count, which PostgreSQL would take for seconds. */
+  private void refuseNumbers(byte[] text, int start, int length) {
+    boolean isNumber = isExact(from) || from.kind() == Kind.REAL || from.kind() == Kind.DOUBLE;
+    if (!isNumber && !isNested) {
+      return;
+    }
+    Json value = Json.of(text, start, start + length);
+    for (Json each : isNested && value.type() == Json.Type.ARRAY ? value.elements() : List.of(value)) {
+      if (each.type() == Json.Type.NUMBER) {
+        throw new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION,
+            "the number %s is no interval, since its unit is not known: read it as a number"
+                .formatted(new String(each.text(), UTF_8)));
+      }
     }
   }
 }

@@ -233,6 +233,99 @@ class FilesTest {
     assertFails(sql, totals("delta", "damaged"), "55000", "Delta Lake");
   }
 
+  @Test
+  void aLiveViewGetsNoRowOfAFileWhoseLastPageIsDamaged() throws Exception {
+    Path folder = dir.resolve("torn");
+    writeIds(folder.resolve("0.parquet"), 0, 10);
+    run(sql, source("torn", "id bigint", folder).replace("'parquet'", "'parquet', partitions = 1"));
+    run(sql, totals("untorn", "torn"));
+    Path whole = writeIds(dir.resolve("untorn"), 20, 50_000);
+    int page =
+        Integer.parseInt(
+            duckDb(
+                "SELECT max(data_page_offset) FROM parquet_metadata('%s') WHERE column_id = 0"
+                    .formatted(whole)));
+    byte[] bytes = Files.readAllBytes(whole);
+    Arrays.fill(bytes, page, page + 26, (byte) -1);
+    Files.move(Files.write(dir.resolve("draft"), bytes), folder.resolve("1.parquet"));
+    await(sql, "SELECT error LIKE '%1.parquet%' FROM tidemark.sources WHERE name = 'torn'", "t");
+    assertThat(run(sql, "TABLE untorn")).isEqualTo(totalsOf(10));
+
+    writeIds(folder.resolve("2.parquet"), 10, 20);
+    await(sql, "TABLE untorn", totalsOf(20));
+    // Another export of the same rows, with another footer.
+    write(folder.resolve("1.parquet"), "SELECT range AS id FROM range(20, 50000)", "");
+    run(sql, totals("untorn_again", "torn"));
+    assertThat(run(sql, "TABLE untorn")).isEqualTo(totalsOf(50_000));
+  }
+
+  @Test
+  void aFileThatIsMovedCountsOnceUnlessItsFoldersGiveOtherValues() throws Exception {
+    Path folder = dir.resolve("moving");
+    writeIds(folder.resolve("new/day=1/small.parquet"), 0, 100);
+    writeIds(folder.resolve("new/day=1/large.parquet"), 100, 30_000);
+    run(sql, source("moving", "id bigint, day int", folder));
+    run(sql, totals("before_move", "moving"));
+    Files.move(folder.resolve("new"), folder.resolve("done"));
+    run(sql, totals("after_move", "moving"));
+    assertThat(run(sql, "TABLE before_move")).isEqualTo(totalsOf(30_000));
+    assertThat(run(sql, "TABLE after_move")).isEqualTo(totalsOf(30_000));
+
+    // A snapshot of each day, of which the older has expired.
+    Files.move(folder.resolve("done/day=1"), folder.resolve("done/day=2"));
+    run(sql, totals("second_day WITH (history = 'available')", "moving"));
+    assertThat(run(sql, "TABLE before_move")).startsWith("60000 ");
+  }
+
+  @Test
+  void underAWatermarkNoRowOfSortedFilesIsLateWhateverTheirNames() throws Exception {
+    Path folder = dir.resolve("year");
+    String year =
+        "SELECT range AS id, timestamp '2025-01-01' + to_minutes(10 * range) AS ts, month(ts) AS m FROM range(52560)";
+    // One month's folder sorts before an earlier one's, and the last file spans them all.
+    duckDb(
+        "COPY (%s WHERE id %% 2 = 0) TO '%s' (FORMAT parquet, PARTITION_BY m)"
+            .formatted(year, folder));
+    write(folder.resolve("odd.parquet"), year + " WHERE id % 2 = 1", ", ROW_GROUP_SIZE 2048");
+    run(
+        sql,
+        source("year", "id bigint, ts timestamptz, WATERMARK FOR ts AS ts - INTERVAL '1 hour'", folder)
+            .replace("'parquet'", "'parquet', partitions = 8"));
+    run(sql, totals("in_time WITH (late_events = 'skip')", "year"));
+    assertThat(run(sql, "TABLE in_time")).isEqualTo(totalsOf(52_560));
+  }
+
+  /** Arrow stores a duration as a bare count of its unit, and Spark as one of microseconds. */
+  @Test
+  void aNumberIsNoInterval() throws Exception {
+    Path file = write(dir.resolve("waits/0.parquet"), "SELECT 5000000 AS one, [one] AS many", "");
+    run(sql, "CREATE TABLE waits (one interval, many interval[])");
+    for (String column : List.of("one", "many")) {
+      assertFails(
+          sql,
+          "COPY waits (%s) FROM 'file://%s' (FORMAT parquet)".formatted(column, file),
+          "22P02",
+          "5000000 is no interval");
+    }
+  }
+
+  @Test
+  void copyReachesAStoreOnlyForThoseWhoMayMakeTheNodesConnect() throws Exception {
+    run(sql, "CREATE ROLE clerk; GRANT ALL ON typed TO clerk");
+    // The keys are missing, which shows only after the right has been checked.
+    String load = "COPY typed FROM 's3://lake/in' (FORMAT parquet)";
+    String export = "COPY (SELECT 1) TO 's3://lake/out' (FORMAT parquet)";
+    try (Connection other = cluster.connect(0)) {
+      run(other, "SET ROLE clerk");
+      assertFails(other, load, "42501", "pg_create_source");
+      run(sql, "GRANT pg_create_source TO clerk");
+      assertFails(other, load, "22023", "access_key_id");
+      assertFails(other, export, "42501", "pg_create_sink");
+      run(sql, "GRANT pg_create_sink TO clerk");
+      assertFails(other, export, "22023", "access_key_id");
+    }
+  }
+
   /** Overwrites the header of the first page. */
   private static Path damage(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
