@@ -159,7 +159,7 @@ public final class GroupRows {
     } else if (!isFlat(typeOf(column))) {
       return true;
     }
-    LeafType type = new LeafType(typeOf(column).asPrimitiveType());
+    LeafType type = new LeafType(typeOf(column).asPrimitiveType(), columns.file.julianDates());
     Fitting fitting = columns.fitting(type.type, false, column);
     Statistics<?> known = chunks.get(leavesOf(typeOf(column))[0]).getStatistics();
     if (fitting.takesAll()) {
@@ -200,11 +200,11 @@ public final class GroupRows {
     if (!isFlat(type)) {
       memory.accept(2L * SLICE_BYTES);
       return new Nested(
-          new NestedValues(type, readers), columns.fitting(SqlType.JSON, true, column));
+          new NestedValues(type, readers, columns.file.julianDates()), columns.fitting(SqlType.JSON, true, column));
     } else if (readers.size() > 1) {
       throw new IOException("it has two columns of the name " + type.getName());
     }
-    LeafType leaf = new LeafType(type.asPrimitiveType());
+    LeafType leaf = new LeafType(type.asPrimitiveType(), columns.file.julianDates());
     return new Flat(readers.getFirst(), leaf, columns.fitting(leaf.type, false, column));
   }
 

@@ -46,8 +46,9 @@ final class LeafType {
   final SqlType type;
   private final PrimitiveTypeName stored;
   private final @Nullable LogicalTypeAnnotation logical;
+  private final boolean isJulian;
 
-  LeafType(PrimitiveType leaf) {
+  LeafType(PrimitiveType leaf, JulianDates julian) {
     stored = leaf.getPrimitiveTypeName();
     logical = leaf.getLogicalTypeAnnotation();
     type =
@@ -76,6 +77,9 @@ final class LeafType {
                 case BINARY, FIXED_LEN_BYTE_ARRAY -> SqlType.BYTEA;
               };
         };
+    isJulian =
+        (type.kind() == SqlType.Kind.DATE || type.kind() == SqlType.Kind.TIMESTAMPTZ)
+            && (stored == PrimitiveTypeName.INT96 ? julian.inInt96() : julian.inNumbers());
   }
 
   /** Returns whether it is stored as a signed number, whose order is that of its meanings. */
@@ -113,6 +117,13 @@ final class LeafType {
           misfits.add(row, e, new byte[0]);
         }
       }
+    }
+    for (int row = isJulian ? 0 : count; row < count; row++) {
+      long[] times = ((LongVector) values).values;
+      times[row] =
+          type.kind() == SqlType.Kind.DATE
+              ? JulianDates.gregorianDay(times[row])
+              : JulianDates.gregorianMicros(times[row]);
     }
     return values;
   }

@@ -30,6 +30,7 @@ final class NestedValues {
   private static final int MOST_BYTES = 16 << 20;
 
   private final List<Leaf> leaves = new ArrayList<>();
+  private final JulianDates julian;
   private final Node root;
   private final JsonWriter out = new JsonWriter(NestedValues::checkSize);
   private final BytesVector text = new BytesVector();
@@ -69,7 +70,8 @@ final class NestedValues {
   }
 
   /** Takes the readers of the field's stored columns, in their order. */
-  NestedValues(Type field, List<LeafReader> readers) throws IOException {
+  NestedValues(Type field, List<LeafReader> readers, JulianDates julian) throws IOException {
+    this.julian = julian;
     root = nodeOf(field, 0, 0, readers);
   }
 
@@ -80,7 +82,7 @@ final class NestedValues {
     int first = leaves.size();
     List<Node> children = new ArrayList<>();
     if (type.isPrimitive()) {
-      leaves.add(new Leaf(readers.get(first), new LeafType(type.asPrimitiveType())));
+      leaves.add(new Leaf(readers.get(first), new LeafType(type.asPrimitiveType(), julian)));
     } else if (type.getLogicalTypeAnnotation() instanceof VariantLogicalTypeAnnotation) {
       throw new IOException(
           "its field %s is a VARIANT; write it as JSON".formatted(type.getName()));

@@ -132,6 +132,10 @@ public final class ParquetInput {
     return footer.metadata().getFileMetaData().getSchema();
   }
 
+  JulianDates julianDates() {
+    return JulianDates.of(footer);
+  }
+
   String writer() {
     return String.valueOf(footer.metadata().getFileMetaData().getCreatedBy());
   }

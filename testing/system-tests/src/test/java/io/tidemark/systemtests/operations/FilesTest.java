@@ -295,6 +295,19 @@ class FilesTest {
     assertThat(run(sql, "TABLE in_time")).isEqualTo(totalsOf(52_560));
   }
 
+  /**
+   * Spark 4.1 wrote {@code SELECT date'0001-01-01' d, timestamp'0001-01-01' ts} to it, with {@code
+   * datetimeRebaseModeInWrite} and {@code int96RebaseModeInWrite} set to {@code LEGACY}.
+   */
+  @Test
+  void sparksJulianDatesKeepTheirDay() throws Exception {
+    Path file = Path.of(requireNonNull(getClass().getResource("/parquet/_julian.parquet")).toURI());
+    run(sql, "CREATE TABLE ancient (d date, ts timestamptz)");
+    run(sql, "COPY ancient FROM 'file://%s' (FORMAT parquet)".formatted(file));
+    assertThat(run(sql, "SELECT d || ' ' || ts FROM ancient"))
+        .isEqualTo("0001-01-01 0001-01-01 00:00:00+00");
+  }
+
   /** Arrow stores a duration as a bare count of its unit, and Spark as one of microseconds. */
   @Test
   void aNumberIsNoInterval() throws Exception {
