@@ -69,14 +69,13 @@ final class FileInspector {
     proofs.acquireUninterruptibly();
     try {
       var _ =
-          room.patiently(
-              memory -> {
-                GroupRows rows = GroupRows.open(columns, group, 0, all, false, memory);
-                while (rows.hasNext()) {
-                  var _ = rows.next();
-                }
-                return rows;
-              });
+          room.patiently(memory -> {
+            GroupRows rows = GroupRows.open(columns, group, 0, all, false, memory);
+            while (rows.hasNext()) {
+              var _ = rows.next();
+            }
+            return rows;
+          });
     } finally {
       proofs.release();
     }
@@ -92,7 +91,8 @@ final class FileInspector {
     LongVector times =
         (LongVector)
             requireNonNull(
-                room.patiently(memory -> GroupRows.open(columns, group, 0, wanted, false, memory).next())
+                room.patiently(
+                        memory -> GroupRows.open(columns, group, 0, wanted, false, memory).next())
                     .columns()[column]);
     long[] sorted =
         IntStream.range(0, times.size)

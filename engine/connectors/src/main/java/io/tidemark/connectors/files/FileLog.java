@@ -27,9 +27,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A source's files as a log. Their groups of rows are dealt, each in its turn, to
- * the partition that has the fewest rows, and an offset counts a partition's rows. That rule and
- * the packed bytes are a stored format.
+ * A source's files as a log. Their groups of rows are dealt, each in its turn, to the partition
+ * that has the fewest rows, and an offset counts a partition's rows. That rule and the packed bytes
+ * are a stored format.
  */
 final class FileLog {
   private static final int FORMAT = 1;
@@ -70,7 +70,16 @@ final class FileLog {
     groups.sort(Comparator.comparingInt(Group::turn));
     for (Group group : groups) {
       int p = shortest.remove();
-      partitions.get(p).add(new Piece(group.turn, group.file, group.index, group.firstRow, ends[p], ends[p] + group.rows));
+      partitions
+          .get(p)
+          .add(
+              new Piece(
+                  group.turn,
+                  group.file,
+                  group.index,
+                  group.firstRow,
+                  ends[p],
+                  ends[p] + group.rows));
       ends[p] += group.rows;
       shortest.add(p);
     }

@@ -122,7 +122,8 @@ final class FileSurvey {
   private static List<FileInspector.Finding> followMoves(
       List<FileInspector.Finding> found, List<Integer> gone, List<FoundFile> files) {
     Map<FoundFile.Identity, Queue<Integer>> missed = new HashMap<>();
-    gone.forEach(i -> missed.computeIfAbsent(files.get(i).identity(), _ -> new ArrayDeque<>()).add(i));
+    gone.forEach(
+        i -> missed.computeIfAbsent(files.get(i).identity(), _ -> new ArrayDeque<>()).add(i));
     List<FileInspector.Finding> others = new ArrayList<>();
     for (FileInspector.Finding each : found) {
       Queue<Integer> places = missed.get(each.file().identity());

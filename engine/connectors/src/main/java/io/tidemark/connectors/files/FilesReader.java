@@ -303,10 +303,7 @@ final class FilesReader implements SourceReader {
       }
     }
     if (loading.size() < MOST_LOADS) {
-      idle.sort(
-          Comparator.comparing(
-              this::pieceOf,
-              Comparator.comparingInt(FileLog.Piece::turn)));
+      idle.sort(Comparator.comparing(this::pieceOf, Comparator.comparingInt(FileLog.Piece::turn)));
       for (Partition partition : idle) {
         if (loading.size() == MOST_LOADS || !begin(partition, sink)) {
           break;

@@ -3,22 +3,22 @@ package io.tidemark.connectors.parquet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.types.Json;
-import io.tidemark.types.SqlState;
-import java.util.List;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Json;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Gives values of one type a column's. Like types are converted in place. Any other value is read
@@ -203,7 +203,8 @@ record Fitting(SqlType from, boolean isNested, SqlType to, ValueParser parser) {
       return;
     }
     Json value = Json.of(text, start, start + length);
-    for (Json each : isNested && value.type() == Json.Type.ARRAY ? value.elements() : List.of(value)) {
+    for (Json each :
+        isNested && value.type() == Json.Type.ARRAY ? value.elements() : List.of(value)) {
       if (each.type() == Json.Type.NUMBER) {
         throw new SqlException(
             SqlState.INVALID_TEXT_REPRESENTATION,

@@ -200,7 +200,8 @@ public final class GroupRows {
     if (!isFlat(type)) {
       memory.accept(2L * SLICE_BYTES);
       return new Nested(
-          new NestedValues(type, readers, columns.file.julianDates()), columns.fitting(SqlType.JSON, true, column));
+          new NestedValues(type, readers, columns.file.julianDates()),
+          columns.fitting(SqlType.JSON, true, column));
     } else if (readers.size() > 1) {
       throw new IOException("it has two columns of the name " + type.getName());
     }

@@ -9,7 +9,8 @@ import java.util.TimeZone;
 
 /**
  * Which of a file's values count the days before 15 October 1582 in the Julian calendar, as Spark's
- * did before 3.0, and still do in its legacy mode. Its 1 January of the year 1 would be two days off.
+ * did before 3.0, and still do in its legacy mode. Its 1 January of the year 1 would be two days
+ * off.
  *
  * @param inNumbers whether its dates and its timestamps with a zone do
  */

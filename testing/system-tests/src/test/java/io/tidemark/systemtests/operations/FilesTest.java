@@ -289,7 +289,10 @@ class FilesTest {
     write(folder.resolve("odd.parquet"), year + " WHERE id % 2 = 1", ", ROW_GROUP_SIZE 2048");
     run(
         sql,
-        source("year", "id bigint, ts timestamptz, WATERMARK FOR ts AS ts - INTERVAL '1 hour'", folder)
+        source(
+                "year",
+                "id bigint, ts timestamptz, WATERMARK FOR ts AS ts - INTERVAL '1 hour'",
+                folder)
             .replace("'parquet'", "'parquet', partitions = 8"));
     run(sql, totals("in_time WITH (late_events = 'skip')", "year"));
     assertThat(run(sql, "TABLE in_time")).isEqualTo(totalsOf(52_560));
