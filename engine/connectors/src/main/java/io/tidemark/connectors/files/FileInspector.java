@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
 import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.types.LongVector;
@@ -22,7 +23,7 @@ final class FileInspector {
   /** Decoding takes a core for each file, from the node of the leading coordinator. */
   private static final int MOST_PROOFS = 2;
 
-  private final FilesSource source;
+  private final RowShape shape;
   private final FileFolder folder;
   private final ReadingRoom room;
   private final @Nullable Watermark watermark;
@@ -35,11 +36,11 @@ final class FileInspector {
    */
   record Finding(FoundFile file, long[] groupMicros) {}
 
-  FileInspector(FilesSource source, FileFolder folder, ReadingRoom room) {
-    this.source = source;
+  FileInspector(RowShape shape, @Nullable Watermark watermark, FileFolder folder, ReadingRoom room) {
+    this.shape = shape;
     this.folder = folder;
     this.room = room;
-    watermark = Watermark.of(source.source());
+    this.watermark = watermark;
   }
 
   /**
@@ -49,7 +50,7 @@ final class FileInspector {
    */
   Finding inspect(ObjectStore.Version object, boolean proves, BooleanSupplier isOver) {
     ParquetInput input = room.patiently(memory -> folder.open(object, memory));
-    FileColumns columns = new FileColumns(input, source.shape());
+    FileColumns columns = new FileColumns(input, shape);
     int[] rows = input.groupRows();
     long[] micros = new long[rows.length];
     for (int group = 0; group < rows.length && !isOver.getAsBoolean(); group++) {
@@ -65,7 +66,7 @@ final class FileInspector {
 
   private void prove(FileColumns columns, int group) {
     BitSet all = new BitSet();
-    all.set(0, source.shape().columns().size());
+    all.set(0, shape.columns().size());
     proofs.acquireUninterruptibly();
     try {
       var _ =

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
@@ -55,7 +56,7 @@ final class FileSurvey {
   FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
     folder = source.folderIn(surroundings);
-    inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
+    inspector = new FileInspector(source.shape(), Watermark.of(source.source()), folder, ReadingRoom.of(surroundings));
     pool = surroundings.pool();
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.FileList;
@@ -24,7 +25,8 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   private final FilesSource source;
   private final Clock clock;
   private final Executor pool;
-  private final FileSurvey survey;
+  private final SourceType.Surroundings surroundings;
+  private FileSurvey survey;
   private Relation.Source committed;
   private volatile long[] ends;
   private volatile boolean isClosed;
@@ -53,6 +55,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
 
   FilesMonitor(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
+    this.surroundings = surroundings;
     clock = surroundings.clock();
     pool = surroundings.pool();
     survey = new FileSurvey(source, surroundings);
@@ -93,6 +96,11 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     isCounted &= hasViews;
     if (newest.files() != committed.files()) {
       ends = FileLog.of(newest.files(), source.partitions()).ends();
+    }
+    if (!newest.columns().equals(committed.columns())) {
+      // What is known of files that are not yet listed holds only for the former columns.
+      survey = new FileSurvey(FilesSource.of(newest, new SourceOptions(newest.options())), surroundings);
+      running = null;
     }
     committed = newest;
     if (proposed != null && Objects.equals(proposed.files, newest.files())) {
@@ -135,6 +143,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   }
 
   private void begin(@Nullable FileList base, long[] offsets) {
+    FileSurvey current = survey;
     boolean counted = isCounted;
     Outcome known = last;
     boolean retries = known != null && known.startedMillis < wantedMillis;
@@ -145,7 +154,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
             counted,
             CompletableFuture.supplyAsync(
                 () ->
-                    survey.look(
+                    current.look(
                         FileLog.of(base, source.partitions()),
                         offsets,
                         counted,

@@ -257,6 +257,11 @@ class FilesTest {
     write(folder.resolve("1.parquet"), "SELECT range AS id FROM range(20, 50000)", "");
     run(sql, totals("untorn_again", "torn"));
     assertThat(run(sql, "TABLE untorn")).isEqualTo(totalsOf(50_000));
+
+    run(sql, "ALTER SOURCE torn ADD COLUMN later int");
+    write(folder.resolve("3.parquet"), "SELECT 7 AS later", "");
+    run(sql, "CREATE MATERIALIZED VIEW laters AS SELECT sum(later) FROM torn");
+    assertThat(run(sql, "TABLE laters")).isEqualTo("7");
   }
 
   @Test
