@@ -36,7 +36,8 @@ final class FileInspector {
    */
   record Finding(FoundFile file, long[] groupMicros) {}
 
-  FileInspector(RowShape shape, @Nullable Watermark watermark, FileFolder folder, ReadingRoom room) {
+  FileInspector(
+      RowShape shape, @Nullable Watermark watermark, FileFolder folder, ReadingRoom room) {
     this.shape = shape;
     this.folder = folder;
     this.room = room;

@@ -56,7 +56,9 @@ final class FileSurvey {
   FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
     folder = source.folderIn(surroundings);
-    inspector = new FileInspector(source.shape(), Watermark.of(source.source()), folder, ReadingRoom.of(surroundings));
+    inspector =
+        new FileInspector(
+            source.shape(), Watermark.of(source.source()), folder, ReadingRoom.of(surroundings));
     pool = surroundings.pool();
   }
 

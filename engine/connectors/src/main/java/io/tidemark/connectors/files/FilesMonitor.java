@@ -99,7 +99,8 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     }
     if (!newest.columns().equals(committed.columns())) {
       // What is known of files that are not yet listed holds only for the former columns.
-      survey = new FileSurvey(FilesSource.of(newest, new SourceOptions(newest.options())), surroundings);
+      survey =
+          new FileSurvey(FilesSource.of(newest, new SourceOptions(newest.options())), surroundings);
       running = null;
     }
     committed = newest;
