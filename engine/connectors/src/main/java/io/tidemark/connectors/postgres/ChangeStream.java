@@ -6,7 +6,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
-import io.tidemark.plan.progress.TableMarks;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +54,7 @@ final class ChangeStream {
 
   private @Nullable UpstreamCommit repeated;
   private boolean isLevel;
+  private boolean mustRestart;
 
   private long lsn;
   private @Nullable UpstreamCommit last;
@@ -91,6 +92,11 @@ final class ChangeStream {
     tables.add(followed);
     tablesByOid.computeIfAbsent(copied.marks().oid(), _ -> new ArrayList<>()).add(followed);
     return followed;
+  }
+
+  /** Returns whether a table has come into doubt. Nothing more is handed on then. */
+  boolean mustRestart() {
+    return mustRestart;
   }
 
   boolean hasRoom() {
@@ -250,6 +256,9 @@ final class ChangeStream {
         outcome = newTables.nextOutcome()) {
       seal();
       List<NewTables.Change> changes = newTables.takeChanges(outcome.table());
+      if (start.tables().containsKey(outcome.table().id())) {
+        endDoubt(outcome);
+      }
       if (outcome.copied() == null) {
         refused.put(outcome.table().id(), requireNonNull(outcome.refusal()));
         continue;
@@ -265,10 +274,26 @@ final class ChangeStream {
     seal();
   }
 
+  /** Makes way for a table's second copy, and hides all until the stream has reached that. */
+  private void endDoubt(NewTables.Outcome outcome) throws SQLException {
+    // The copy would pass over what must stop the source.
+    checkTables();
+    if (outcome.copied() == null) {
+      throw Queries.refusal(requireNonNull(outcome.refusal()));
+    }
+    Predicate<FollowedTable> isOld = each -> each.table.id().equals(outcome.table().id());
+    tables.removeIf(isOld);
+    tablesByOid.values().forEach(ofOid -> ofOid.removeIf(isOld));
+    movedValues.hideUntil(outcome.copied().since());
+  }
+
   /** Hands the chunks on, unless the catalog shows a change that they lack, or may yet show one. */
   void check() throws SQLException {
     IntPredicate isVisible = catalog.visibleTransactions();
     checkTables();
+    if (mustRestart) {
+      return;
+    }
     for (int i = 0; i < uncheckedXids.size; i++) {
       if (!isVisible.test((int) uncheckedXids.values[i])) {
         return;
@@ -284,15 +309,9 @@ final class ChangeStream {
     Map<Long, UpstreamTable> found =
         tables.isEmpty() ? Map.of() : catalog.tables(tablesByOid.keySet());
     for (FollowedTable each : tables) {
-      TableMarks marks = each.copied.marks();
-      UpstreamTable now = found.get(marks.oid());
-      if (now == null) {
-        throw Queries.refusal(
-            "PostgreSQL's table %s.%s was dropped"
-                .formatted(each.table.upstreamSchema(), each.table.upstreamName()));
-      }
-      each.copied =
-          new CopiedTable(each.copied.since(), now.marksAfter(marks, each.table, catalog));
+      CopiedTable now = each.review.review(each.copied, lsn, found, catalog);
+      mustRestart |= now.isInDoubt() && !each.copied.isInDoubt();
+      each.copied = now;
     }
   }
 }

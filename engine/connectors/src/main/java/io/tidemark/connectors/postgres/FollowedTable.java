@@ -24,9 +24,11 @@ final class FollowedTable {
   private static final int ABSENT = -1;
 
   final Relation.SourceTable table;
+  final TableReview review;
   CopiedTable copied;
   private final Lender lender;
   private final int[] key;
+  private final long[] typeOids;
   private @Nullable ChangeRows rows;
   private @Nullable RowLayout layout;
 
@@ -70,6 +72,8 @@ final class FollowedTable {
     this.table = table;
     this.copied = copied;
     this.lender = lender;
+    review = new TableReview(table);
+    typeOids = copied.marks().types().stream().mapToLong(type -> type >>> Integer.SIZE).toArray();
     key = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
   }
 
@@ -197,7 +201,7 @@ final class FollowedTable {
   private void delete(byte[] text) {
     for (int column : key) {
       int at = positions[column];
-      rows().addValue(column, text, before.starts[at], before.lengths[at]);
+      addValue(column, text, before.starts[at], before.lengths[at]);
     }
     rows().endDeletion();
   }
@@ -209,7 +213,7 @@ final class FollowedTable {
     for (int column = 0; column < positions.length; column++) {
       int length = positions[column] == ABSENT ? NULL : after.lengths[positions[column]];
       if (length >= 0) {
-        into.addValue(column, text, after.starts[positions[column]], length);
+        addValue(column, text, after.starts[positions[column]], length);
       } else if (length == UNCHANGED) {
         kept = kept == null ? new BitSet() : kept;
         kept.set(column);
@@ -220,6 +224,13 @@ final class FollowedTable {
       lender.lend(this, conditionOfKey(text), kept.stream().toArray(), commit);
     }
     into.endRow(moves ? null : kept);
+  }
+
+  private void addValue(int column, byte[] text, int start, int length) {
+    if (typeOids[column] >= UpstreamTypes.FIRST_USER_OID) {
+      review.note(typeOids[column], text, start, length);
+    }
+    rows().addValue(column, text, start, length);
   }
 
   private String conditionOfKey(byte[] text) {

@@ -29,6 +29,10 @@ final class MovedValues implements FollowedTable.Lender {
     return exactFrom;
   }
 
+  void hideUntil(long lsn) {
+    exactFrom = Math.max(exactFrom, lsn);
+  }
+
   /** Returns how much it has read. */
   long bytes() {
     return bytes;
@@ -67,9 +71,9 @@ final class MovedValues implements FollowedTable.Lender {
     }
     if (!isExact) {
       // With an id, this commits a record, so that an idle server's log soon passes the position.
-      exactFrom =
+      hideUntil(
           Queries.number(
-              connection, "SELECT pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id()");
+              connection, "SELECT pg_current_wal_insert_lsn() - '0/0', pg_current_xact_id()"));
     }
   }
 }

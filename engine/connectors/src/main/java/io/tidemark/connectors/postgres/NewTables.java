@@ -3,9 +3,9 @@ package io.tidemark.connectors.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.SqlException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the tables that are being added, while the stream goes on for the others. A temporary slot
+ * Copies the tables that are being added or are in doubt, while the stream goes on for the others. A temporary slot
  * gives the copy a position. Their changes wait here meanwhile. It belongs to the stream's thread.
  */
 final class NewTables implements AutoCloseable {
@@ -33,6 +33,7 @@ final class NewTables implements AutoCloseable {
 
   private final PostgresSource source;
   private final Handoff handoff;
+  private final long millis;
   private final Crew crew = new Crew("postgres-copy");
   private final Map<Relation.SourceTable, Long> oids = new LinkedHashMap<>();
   private final Map<Long, Deque<Change>> changes = new HashMap<>();
@@ -46,18 +47,28 @@ final class NewTables implements AutoCloseable {
   record Outcome(
       Relation.SourceTable table, @Nullable CopiedTable copied, @Nullable String refusal) {}
 
-  /** See {@link TableCopy#copy} for the order. */
+  /**
+   * Starts on those of a source's tables that need a copy in a state.
+   *
+   * @param millis the time of the reader's orders
+   */
   NewTables(
       List<Relation.SourceTable> tables,
       PostgresSource source,
       UpstreamCatalog catalog,
       Handoff handoff,
-      long firstOrder)
+      SlotState state,
+      long millis)
       throws SQLException {
     this.source = source;
     this.handoff = handoff;
+    this.millis = millis;
     for (Relation.SourceTable table : tables) {
-      long oid = catalog.oidOf(table);
+      CopiedTable old = state.tables().get(table.id());
+      if (old == null ? state.whyRefused(table.id()) != null : !old.isInDoubt()) {
+        continue;
+      }
+      long oid = old == null ? catalog.oidOf(table) : old.marks().oid();
       oids.put(table, oid);
       changes.put(oid, new ArrayDeque<>());
     }
@@ -65,24 +76,26 @@ final class NewTables implements AutoCloseable {
     work =
         crew.start(() -> {
           for (Map.Entry<Relation.SourceTable, Long> each : all.entrySet()) {
-            outcomes.add(copy(each.getKey(), each.getValue(), firstOrder));
+            outcomes.add(copy(each.getKey(), each.getValue(), state));
           }
           return all.size();
         });
   }
 
-  private Outcome copy(Relation.SourceTable table, long oid, long firstOrder)
+  private Outcome copy(Relation.SourceTable table, long oid, SlotState state)
       throws SQLException, InterruptedException {
-    try (Connection exporter = crew.keep(source.replicate("tidemark copy"));
+    boolean isNew = !state.tables().containsKey(table.id());
+    try (Connection exporter = crew.keep(source.replicate(Slot.holderName(source.slot, millis)));
         Connection lead = crew.keep(source.connect())) {
-      Slot.Exported snapshot =
-          Slot.create(exporter, "tidemark_copy_" + SlotOptions.newOwner(), true);
+      Slot slot = new Slot(lead, source.slot).ofCopies();
+      var _ = slot.take(millis);
+      Slot.Exported snapshot = Slot.create(exporter, slot.options().slot(), true);
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
-      return new Outcome(table, copy.copy(copy.prepare(table, oid), firstOrder, true), null);
+      return new Outcome(table, copy.copy(copy.prepare(table, oid), state.events(), isNew), null);
     } catch (SqlException e) {
       return new Outcome(table, null, e.getMessage());
     } catch (SQLException e) {
-      if (Queries.passes(e)) {
+      if (!isNew || Queries.passes(e)) {
         throw e;
       }
       return new Outcome(table, null, "PostgreSQL refuses the copy: " + Queries.reasonOf(e));

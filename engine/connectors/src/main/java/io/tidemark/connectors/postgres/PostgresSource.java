@@ -117,6 +117,7 @@ public final class PostgresSource {
     PostgresSource upstream = new PostgresSource(source);
     try (Connection connection = upstream.connect()) {
       Slot slot = new Slot(connection, upstream.slot);
+      var _ = slot.ofCopies().take(Long.MAX_VALUE);
       if (!slot.isPast(lsn) && slot.take(Long.MAX_VALUE)) {
         slot.drop();
       }

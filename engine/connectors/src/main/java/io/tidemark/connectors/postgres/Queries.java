@@ -58,10 +58,15 @@ final class Queries {
     return String.valueOf(failure.getMessage()).replaceAll("\\s*\\R\\s*", " ");
   }
 
-  /** Returns whether a failure is one of the connection, of a restart, or of a race for a lock. */
+  /** Returns whether a failure is one of the connection, of a restart, or of a race for a lock or a slot. */
   static boolean passes(SQLException failure) {
     String state = failure.getSQLState();
-    return state == null || state.matches("08...|57...|40...|55P03");
+    return state == null || state.matches("08...|57...|40...|55P03|42710");
+  }
+
+  /** Returns whether a value is at fault, such as one that has no form in UTF-8. */
+  static boolean isOfData(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).startsWith("22");
   }
 
   /** Says that the source cannot go on, or that a table cannot be followed. */

@@ -35,6 +35,14 @@ record Slot(Connection connection, SlotOptions options) {
         .getFirst();
   }
 
+  /**
+   * Returns the temporary slot of the source's copies. While its making waits for a transaction,
+   * the server does not notice that its client has gone.
+   */
+  Slot ofCopies() {
+    return new Slot(connection, new SlotOptions(options.owner(), "tidemark_copy_" + options.owner(), 0));
+  }
+
   void requireFree() throws SQLException {
     if (!find("1").isEmpty()) {
       throw new SqlException(

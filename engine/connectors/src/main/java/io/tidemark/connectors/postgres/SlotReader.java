@@ -93,15 +93,11 @@ public final class SlotReader implements SourceReader {
         new SlotSession(source, tables, clock, own, fresh, () -> orders)
             .run(start, () -> note(own, null, null));
       } catch (SqlException e) {
-        note(
-            own,
-            e.getMessage()
-                + ". To copy its tables anew, run ALTER SOURCE %s RESUME WITH (snapshot = 'again')"
-                    .formatted(source.name),
-            null);
-        own.close();
-        return false;
+        return stop(own, e.getMessage());
       } catch (SQLException e) {
+        if (Queries.isOfData(e)) {
+          return stop(own, "PostgreSQL cannot send a value: " + Queries.reasonOf(e));
+        }
         note(own, null, e);
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Source {} cannot read its slot", source.name, e);
@@ -110,6 +106,16 @@ public final class SlotReader implements SourceReader {
       own.endOthers();
       Thread.sleep(BETWEEN_ATTEMPTS);
     }
+  }
+
+  private boolean stop(Crew own, @Nullable String cause) {
+    note(
+        own,
+        "%s. To copy its tables anew, run ALTER SOURCE %s RESUME WITH (snapshot = 'again')"
+            .formatted(cause, source.name),
+        null);
+    own.close();
+    return false;
   }
 
   private synchronized void note(Crew from, @Nullable String stop, @Nullable Throwable trouble) {

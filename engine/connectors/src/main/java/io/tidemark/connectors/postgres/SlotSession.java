@@ -58,7 +58,7 @@ final class SlotSession {
 
   /**
    * Throws a {@link SqlException} if the source cannot go on, and otherwise what another attempt
-   * may overcome.
+   * may overcome. It returns if another attempt has to copy a table again.
    *
    * @param onReady hears that the slot answers
    */
@@ -81,6 +81,7 @@ final class SlotSession {
       if (!slot.take(millis)) {
         throw new SQLException("another client is using replication slot " + source.slot.slot());
       }
+      var _ = slot.ofCopies().take(millis);
       SlotState state = withoutDroppedTables(delivered);
       if (isNew) {
         slot.drop();
@@ -88,7 +89,11 @@ final class SlotSession {
         state =
             copyAll(state, server, Slot.create(replication, source.slot.slot(), false), catalog);
       }
-      stream(state, slot.confirmedUpTo(state.lsn()), replication, catalog, onReady);
+      long confirmedLsn = slot.confirmedUpTo(state.lsn());
+      state = TableReview.atStart(state, copiedIn(state), catalog);
+      // This ends a new snapshot, and hides a table that is in doubt before its copy begins.
+      handoff.addChanges(new Handoff.Chunk(List.of(), 0, state));
+      stream(state, confirmedLsn, millis, replication, catalog, onReady);
     }
   }
 
@@ -115,8 +120,7 @@ final class SlotSession {
         copied.put(table.table().id(), copy.copy(table, old.events(), false));
       }
     }
-    SlotState fresh =
-        SlotState.FIRST
+    return SlotState.FIRST
             .with()
             .snapshot(source.slot.snapshot())
             .server(server.identity())
@@ -127,8 +131,6 @@ final class SlotSession {
             .tables(copied)
             .refused(old.refused())
             .build();
-    handoff.addChanges(new Handoff.Chunk(List.of(), 0, fresh));
-    return fresh;
   }
 
   private List<Relation.SourceTable> copiedIn(SlotState state) {
@@ -138,15 +140,11 @@ final class SlotSession {
   private void stream(
       SlotState state,
       long confirmedLsn,
+      long millis,
       Connection replication,
       UpstreamCatalog catalog,
       Runnable onReady)
       throws SQLException, InterruptedException {
-    List<Relation.SourceTable> added =
-        tables.stream()
-            .filter(table -> !state.tables().containsKey(table.id()))
-            .filter(table -> state.whyRefused(table.id()) == null)
-            .toList();
     replication.setNetworkTimeout(Runnable::run, (int) STALL.toMillis());
     PGReplicationStream stream =
         replication
@@ -164,10 +162,9 @@ final class SlotSession {
             // It would take this for the socket's timeout too.
             .withStatusInterval(0, TimeUnit.SECONDS)
             .start();
-    try (NewTables newTables = new NewTables(added, source, catalog, handoff, state.events())) {
+    try (NewTables newTables = new NewTables(tables, source, catalog, handoff, state, millis)) {
       ChangeStream changes =
           new ChangeStream(state, confirmedLsn, copiedIn(state), newTables, catalog, handoff);
-      changes.checkTables();
       onReady.run();
       try {
         pump(stream, changes, newTables);
@@ -185,7 +182,10 @@ final class SlotSession {
     long dueNanos = nowNanos;
     long checkedNanos = nowNanos;
     long heardNanos = nowNanos;
-    while (!Thread.interrupted()) {
+    while (!changes.mustRestart()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
       boolean reads = changes.hasRoom();
       long askedNanos = nowNanos;
       ByteBuffer message = reads ? stream.readPending() : null;
@@ -216,7 +216,6 @@ final class SlotSession {
         Thread.sleep(nowNanos - heardNanos > QUIET_NANOS && reads ? QUIET_PAUSE : BUSY_PAUSE);
       }
     }
-    throw new InterruptedException();
   }
 
   /** A status also keeps the server from giving up on a reader that has no room. */

@@ -27,8 +27,8 @@ record UpstreamCatalog(Connection connection, String publication) {
   /** It is one statement, so that all it says is of one moment. */
   private static final String TABLES =
       """
-      SELECT c.oid, c.oid::regclass::text AS name, c.relfilenode, k.oid AS key, k.conkey::int[] AS key_columns,
-        p.oid || '/' || p.xmin AS publication,
+      SELECT c.oid, c.oid::regclass::text AS name, c.relfilenode, c.reltoastrelid, c.relnatts,
+        k.oid AS key, k.conkey::int[] AS key_columns, p.oid || '/' || p.xmin AS publication, p.pubviaroot,
         array_remove(ARRAY[CASE WHEN p.puballtables THEN 'all' END, 'table ' || r.oid,
           (SELECT 'schema ' || n.oid || '/' || coalesce(d.xmin::text, '') FROM pg_publication_namespace n
              LEFT JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = c.oid
@@ -58,7 +58,7 @@ record UpstreamCatalog(Connection connection, String publication) {
       ORDER BY c.oid, a.attnum\
       """;
 
-  /** The labels and fields of some types and of all within them, oldest label first. */
+  /** The fields and the labels, with their versions and the oldest first, within some types. */
   private static final String PARTS =
       """
       WITH RECURSIVE within(type) AS (
@@ -69,13 +69,14 @@ record UpstreamCatalog(Connection connection, String publication) {
           UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
           UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
         WHERE part >= 16384)
-      SELECT ARRAY(SELECT e.enumlabel::text FROM within JOIN pg_enum e ON e.enumtypid = within.type ORDER BY e.oid),
+      SELECT ARRAY(SELECT type || ' ' || e.enumlabel FROM within JOIN pg_enum e ON e.enumtypid = type ORDER BY e.oid),
+        ARRAY(SELECT e.oid || ' ' || e.xmin FROM within JOIN pg_enum e ON e.enumtypid = type ORDER BY e.oid),
         ARRAY(SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod) FROM within JOIN pg_type t ON t.oid = within.type
           JOIN pg_attribute ON attrelid = t.typrelid AND attnum > 0 ORDER BY 1)\
       """;
 
   /** What the text of values of enums and composite types depends on. */
-  record TypeParts(List<String> labels, List<String> fields) {}
+  record TypeParts(List<String> labels, List<String> labelVersions, List<String> fields) {}
 
   /** Returns the oid of the table that has the name now, or 0. */
   long oidOf(Relation.SourceTable table) throws SQLException {
@@ -127,9 +128,12 @@ record UpstreamCatalog(Connection connection, String publication) {
         row.getLong("oid"),
         row.getString("name"),
         row.getLong("relfilenode"),
+        row.getLong("reltoastrelid"),
+        row.getInt("relnatts"),
         row.getLong("key"),
         key == null ? List.of() : List.of((Integer[]) key.getArray()),
         requireNonNullElse(row.getString("publication"), ""),
+        row.getBoolean("pubviaroot"),
         ways,
         obstacle,
         new ArrayList<>(),
@@ -156,14 +160,15 @@ record UpstreamCatalog(Connection connection, String publication) {
             .filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID)
             .toList();
     return own.isEmpty()
-        ? new TypeParts(List.of(), List.of())
+        ? new TypeParts(List.of(), List.of(), List.of())
         : Queries.all(
                 connection,
                 PARTS,
                 row ->
                     new TypeParts(
                         List.of((String[]) row.getArray(1).getArray()),
-                        List.of((String[]) row.getArray(2).getArray())),
+                        List.of((String[]) row.getArray(2).getArray()),
+                        List.of((String[]) row.getArray(3).getArray())),
                 arrayOf(own))
             .getFirst();
   }

@@ -24,15 +24,20 @@ import org.jspecify.annotations.Nullable;
  * A table as PostgreSQL's catalog has it. Most components are those of {@link TableMarks}.
  *
  * @param name is quoted and has its schema
+ * @param width how many columns it has ever had
+ * @param isViaRoot whether the publication would send a partition's changes under another name
  * @param obstacle why it cannot be followed, whichever of its columns are wanted
  */
 record UpstreamTable(
     long oid,
     String name,
     long file,
+    long toast,
+    int width,
     long key,
     List<Integer> keyNumbers,
     String publication,
+    boolean isViaRoot,
     List<String> ways,
     @Nullable String obstacle,
     List<Attribute> attributes,
@@ -79,8 +84,7 @@ record UpstreamTable(
   }
 
   /** Returns the marks as they are now, or throws what has happened that the stream cannot show. */
-  TableMarks marksAfter(TableMarks before, Relation.SourceTable ours, UpstreamCatalog catalog)
-      throws SQLException {
+  TableMarks marksAfter(TableMarks before, Relation.SourceTable ours, UpstreamCatalog.TypeParts parts) {
     for (int i = 0; i < ours.columns().size(); i++) {
       int number = before.numbers().get(i);
       String column = ours.columns().get(i).name();
@@ -107,16 +111,35 @@ record UpstreamTable(
     if (key != before.key()) {
       throw problem("has had its primary key dropped or replaced");
     }
-    UpstreamCatalog.TypeParts parts = catalog.partsOf(before.types());
     TableMarks now = marks(before.numbers(), before.types(), parts);
-    if (now.file() != before.file() && now.columnVersions() != before.columnVersions()) {
+    if (mayBeRewrittenSince(before) && now.columnVersions() != before.columnVersions()) {
       throw problem("was rewritten while a column was altered, as by ALTER COLUMN ... TYPE");
     }
     if (now.fields() != before.fields()
-        || hash(parts.labels().stream().limit(before.labelCount())) != before.labels()) {
+        || hash(parts.labelVersions().stream().limit(before.labelCount())) != before.labels()) {
       throw problem("has a column whose enum or composite type was altered");
     }
     return now;
+  }
+
+  /**
+   * Returns whether the stream may lack or misname changes, because of DDL that has been undone
+   * since. That leaves the same traces as some harmless DDL does.
+   */
+  boolean mayHaveHidden(TableMarks before, TableMarks now) {
+    boolean isAltered = now.columnVersions() != before.columnVersions();
+    // PostgreSQL keeps only a table that a publication names from being UNLOGGED.
+    boolean mayHaveBeenUnlogged =
+        mayBeRewrittenSince(before)
+            && ways.stream().noneMatch(way -> way.startsWith("table") && before.ways().contains(way));
+    boolean mayHaveBeenPartition = isAltered && isViaRoot;
+    boolean mayHaveLentName = isAltered && now.otherVersions() != before.otherVersions();
+    return mayHaveBeenUnlogged || mayHaveBeenPartition || mayHaveLentName;
+  }
+
+  /** TRUNCATE, VACUUM FULL and CLUSTER replace the file too, but keep the table of large values. */
+  private boolean mayBeRewrittenSince(TableMarks before) {
+    return file != before.file() && (toast == 0 || toast != before.toast());
   }
 
   private TableMarks marks(
@@ -124,18 +147,21 @@ record UpstreamTable(
     return new TableMarks(
         oid,
         file,
+        toast,
         key,
         publication,
         ways,
         numbers,
         types,
-        hash(
-            attributes.stream()
-                .filter(each -> numbers.contains(each.number))
-                .map(Attribute::version)),
+        hash(versionsOf(each -> numbers.contains(each.number))),
+        hash(Stream.concat(Stream.of(width), versionsOf(each -> !numbers.contains(each.number)))),
         hash(parts.fields().stream()),
         parts.labels().size(),
-        hash(parts.labels().stream()));
+        hash(parts.labelVersions().stream()));
+  }
+
+  private Stream<Long> versionsOf(Predicate<Attribute> wanted) {
+    return attributes.stream().filter(wanted).map(Attribute::version);
   }
 
   private static long hash(Stream<?> values) {

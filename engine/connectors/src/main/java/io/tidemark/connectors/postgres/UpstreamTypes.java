@@ -10,6 +10,9 @@ final class UpstreamTypes {
   /** The oids of the types that users make begin here. */
   static final long FIRST_USER_OID = 16_384;
 
+  /** No label of an enum is longer in UTF-8, whatever the server's encoding. */
+  static final int LABEL_BYTES = 4 * 63;
+
   /** A modifier of a length or a precision includes the header of a value. */
   private static final int HEADER = 4;
 

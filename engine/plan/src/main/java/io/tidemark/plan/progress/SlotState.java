@@ -57,7 +57,16 @@ public record SlotState(
   public record UpstreamCommit(long lsn, long micros, int xid) {}
 
   /** A table whose copy has the transactions before a position. */
-  public record CopiedTable(long since, TableMarks marks) {}
+  public record CopiedTable(long since, TableMarks marks) {
+    /** The stream may have hidden some of its changes, so only its next copy counts. */
+    public static CopiedTable inDoubt(TableMarks marks) {
+      return new CopiedTable(Long.MAX_VALUE, marks);
+    }
+
+    public boolean isInDoubt() {
+      return since == Long.MAX_VALUE;
+    }
+  }
 
   public static SlotState of(@Nullable StreamProgress progress) {
     return progress != null && progress.connector() instanceof SlotState own ? own : FIRST;
@@ -74,7 +83,7 @@ public record SlotState(
 
   @Override
   public boolean isHalfApplied() {
-    return isTorn || open != null || lsn < exactFrom;
+    return isTorn || open != null || lsn < exactFrom || tables.values().stream().anyMatch(CopiedTable::isInDoubt);
   }
 
   @Override
