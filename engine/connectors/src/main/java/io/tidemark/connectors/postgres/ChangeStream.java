@@ -13,9 +13,11 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -54,7 +56,7 @@ final class ChangeStream {
 
   private @Nullable UpstreamCommit repeated;
   private boolean isLevel;
-  private boolean mustRestart;
+  private final Set<RelationId> doubts = new HashSet<>();
 
   private long lsn;
   private @Nullable UpstreamCommit last;
@@ -94,9 +96,9 @@ final class ChangeStream {
     return followed;
   }
 
-  /** Returns whether a table has come into doubt. Nothing more is handed on then. */
-  boolean mustRestart() {
-    return mustRestart;
+  /** Returns the tables that have come into doubt. Nothing more is handed on once there is one. */
+  Set<RelationId> doubts() {
+    return doubts;
   }
 
   boolean hasRoom() {
@@ -291,7 +293,7 @@ final class ChangeStream {
   void check() throws SQLException {
     IntPredicate isVisible = catalog.visibleTransactions();
     checkTables();
-    if (mustRestart) {
+    if (!doubts.isEmpty()) {
       return;
     }
     for (int i = 0; i < uncheckedXids.size; i++) {
@@ -310,7 +312,9 @@ final class ChangeStream {
         tables.isEmpty() ? Map.of() : catalog.tables(tablesByOid.keySet());
     for (FollowedTable each : tables) {
       CopiedTable now = each.review.review(each.copied, lsn, found, catalog);
-      mustRestart |= now.isInDoubt() && !each.copied.isInDoubt();
+      if (now.isInDoubt() && !each.copied.isInDoubt()) {
+        doubts.add(each.table.id());
+      }
       each.copied = now;
     }
   }

@@ -9,6 +9,7 @@ import io.tidemark.plan.progress.SlotOrders;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.RelationId;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
@@ -79,6 +81,7 @@ public final class SlotReader implements SourceReader {
   }
 
   private boolean readUntilFailure(Crew own) throws InterruptedException {
+    Set<RelationId> doubts = Set.of();
     while (true) {
       Handoff fresh = new Handoff(() -> onArrival.run());
       SlotState start;
@@ -90,11 +93,12 @@ public final class SlotReader implements SourceReader {
         start = delivered;
       }
       try {
-        new SlotSession(source, tables, clock, own, fresh, () -> orders)
-            .run(start, () -> note(own, null, null));
+        doubts = new SlotSession(source, tables, clock, own, fresh, () -> orders)
+            .run(start, doubts, () -> note(own, null, null));
       } catch (SqlException e) {
         return stop(own, e.getMessage());
       } catch (SQLException e) {
+        doubts = Set.of();
         if (Queries.isOfData(e)) {
           return stop(own, "PostgreSQL cannot send a value: " + Queries.reasonOf(e));
         }

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -58,11 +59,12 @@ final class SlotSession {
 
   /**
    * Throws a {@link SqlException} if the source cannot go on, and otherwise what another attempt
-   * may overcome. It returns if another attempt has to copy a table again.
+   * may overcome. It returns the tables that another attempt has to copy again.
    *
+   * @param doubts what the last attempt has returned
    * @param onReady hears that the slot answers
    */
-  void run(SlotState delivered, Runnable onReady) throws SQLException, InterruptedException {
+  Set<RelationId> run(SlotState delivered, Set<RelationId> doubts, Runnable onReady) throws SQLException, InterruptedException {
     long millis = orders.get().millis();
     try (Connection control = crew.keep(source.connect());
         Connection replication =
@@ -90,10 +92,10 @@ final class SlotSession {
             copyAll(state, server, Slot.create(replication, source.slot.slot(), false), catalog);
       }
       long confirmedLsn = slot.confirmedUpTo(state.lsn());
-      state = TableReview.atStart(state, copiedIn(state), catalog);
+      state = TableReview.atStart(state, copiedIn(state), doubts, catalog);
       // This ends a new snapshot, and hides a table that is in doubt before its copy begins.
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, state));
-      stream(state, confirmedLsn, millis, replication, catalog, onReady);
+      return stream(state, confirmedLsn, millis, replication, catalog, onReady);
     }
   }
 
@@ -137,7 +139,7 @@ final class SlotSession {
     return tables.stream().filter(table -> state.tables().containsKey(table.id())).toList();
   }
 
-  private void stream(
+  private Set<RelationId> stream(
       SlotState state,
       long confirmedLsn,
       long millis,
@@ -168,6 +170,7 @@ final class SlotSession {
       onReady.run();
       try {
         pump(stream, changes, newTables);
+        return changes.doubts();
       } catch (SqlException e) {
         // The catalog knows the cause of a row that does not fit.
         changes.checkTables();
@@ -182,7 +185,7 @@ final class SlotSession {
     long dueNanos = nowNanos;
     long checkedNanos = nowNanos;
     long heardNanos = nowNanos;
-    while (!changes.mustRestart()) {
+    while (changes.doubts().isEmpty()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }

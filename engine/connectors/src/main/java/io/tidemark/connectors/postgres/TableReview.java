@@ -39,13 +39,16 @@ final class TableReview {
 
   /** Returns the state for a stream to start from, given the tables that have been copied in it. */
   static SlotState atStart(
-      SlotState state, List<Relation.SourceTable> copied, UpstreamCatalog catalog)
+      SlotState state, List<Relation.SourceTable> copied, Set<RelationId> doubts, UpstreamCatalog catalog)
       throws SQLException {
     SortedMap<RelationId, CopiedTable> tables = new TreeMap<>(state.tables());
     Map<Long, UpstreamTable> found =
         catalog.tables(tables.values().stream().map(each -> each.marks().oid()).toList());
     for (Relation.SourceTable table : copied) {
       CopiedTable before = requireNonNull(tables.get(table.id()));
+      if (doubts.contains(table.id())) {
+        before = CopiedTable.inDoubt(before.marks());
+      }
       tables.put(table.id(), new TableReview(table).review(before, state.lsn(), found, catalog));
     }
     return state.withTables(tables);

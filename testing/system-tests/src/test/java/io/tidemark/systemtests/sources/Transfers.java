@@ -51,6 +51,7 @@ final class Transfers implements AutoCloseable {
     }
   }
 
+  /** Each kind locks {@code reserved} before {@code stock}, as the large transactions do. */
   private void transfer(Connection connection) throws SQLException {
     int item = ThreadLocalRandom.current().nextInt(1, ITEMS);
     String sql =
@@ -62,7 +63,7 @@ final class Transfers implements AutoCloseable {
               """;
           case 1 -> "UPDATE reserved SET id = DEFAULT WHERE id = (SELECT max(id) FROM reserved)";
           default ->
-              "UPDATE stock SET units = units - 3 WHERE item = %d; INSERT INTO reserved (item, units) VALUES (%<d, 3)"
+              "INSERT INTO reserved (item, units) VALUES (%d, 3); UPDATE stock SET units = units - 3 WHERE item = %<d"
                   .formatted(item);
         };
     PostgresRig.run(connection, sql, "SELECT pg_sleep(0.002)");
