@@ -1,0 +1,214 @@
+package io.tidemark.systemtests.sources;
+
+import static io.tidemark.testkit.Waiting.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.PostgresServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** What PostgreSQL's stream does not show stops a source, or has a table copied again. */
+@SharedCluster
+@Timeout(180)
+class PostgresChangesTest {
+  private static PostgresServer server;
+  private PostgresRig rig;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = PostgresServer.start(PostgresRig.SETTINGS);
+  }
+
+  @AfterAll
+  static void stop() {
+    server.close();
+  }
+
+  @BeforeEach
+  void prepare(LocalCluster cluster) throws SQLException {
+    rig = new PostgresRig(server, cluster);
+  }
+
+  @AfterEach
+  void clear() throws SQLException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t SET UNLOGGED; $; ALTER TABLE t SET LOGGED",
+        "TRUNCATE plain; ALTER TABLE plain SET UNLOGGED; INSERT INTO plain VALUES (2); ALTER TABLE plain SET LOGGED",
+        "ALTER TABLE root ATTACH PARTITION t DEFAULT; $; ALTER TABLE root DETACH PARTITION t",
+        "ALTER TABLE t RENAME n TO was; ALTER TABLE t ADD n text; $; ALTER TABLE t DROP n; ALTER TABLE t RENAME was TO n",
+        "ALTER TYPE mood ADD VALUE 'gald'; COMMIT; UPDATE t SET m = 'gald'; ALTER TYPE mood RENAME VALUE 'gald' TO 'glad'",
+        "TRUNCATE t; ALTER TABLE t ALTER n SET DEFAULT 'x'; $"
+      })
+  void whatIsUndoneBeforeTheCatalogIsCheckedLosesNoChange(String change) throws SQLException {
+    rig.upstream(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, gone int, m mood, n text)",
+        "ALTER TABLE t DROP gone; CREATE TABLE root (LIKE t) PARTITION BY RANGE (id)",
+        "CREATE TABLE plain (id int PRIMARY KEY); INSERT INTO plain VALUES (1)",
+        "INSERT INTO t VALUES (1, 'calm', 'a'), (2, NULL, 'b'); DROP PUBLICATION \"For us\"",
+        "CREATE PUBLICATION \"For us\" FOR ALL TABLES WITH (publish_via_partition_root = %s)"
+            .formatted(change.contains("root")));
+    rig.follow();
+    rig.run(
+        "CREATE TABLE t FROM SOURCE shop (REFERENCE t); CREATE TABLE plain FROM SOURCE shop (REFERENCE plain)",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM t",
+        "ALTER SOURCE shop PAUSE");
+    rig.upstream(
+        change
+            .replace("$", "DELETE FROM t WHERE id = 1; UPDATE t SET n = 'c'; INSERT INTO t VALUES (3)")
+            .split("COMMIT;", -1));
+    rig.run("ALTER SOURCE shop RESUME");
+    rig.assertSame("TABLE t", "TABLE plain");
+    rig.upstream("INSERT INTO t VALUES (10); INSERT INTO plain VALUES (10)");
+    rig.assertSame("TABLE t", "TABLE plain");
+    assertThat(rig.rows("TABLE total")).isEqualTo(rig.upstreamRows("SELECT sum(id) FROM t"));
+  }
+
+  @Test
+  void noReadIsRefusedOrSeesHalfATransferWhileATableIsCopiedAgain() throws SQLException {
+    try (Transfers transfers = new Transfers(rig)) {
+      rig.upstream("DROP PUBLICATION \"For us\"; CREATE PUBLICATION \"For us\" FOR ALL TABLES");
+      rig.follow();
+      rig.run(
+          "CREATE TABLE stock FROM SOURCE shop (REFERENCE stock)",
+          "CREATE TABLE reserved FROM SOURCE shop (REFERENCE reserved)");
+      transfers.watch(Transfers.SUM_OF_TABLES);
+      rig.upstream(
+          """
+          BEGIN; LOCK reserved, stock; ALTER TABLE reserved SET UNLOGGED; UPDATE stock SET units = units - 1;
+          INSERT INTO reserved (item, units) SELECT item, 1 FROM stock; ALTER TABLE reserved SET LOGGED; COMMIT\
+          """);
+      rig.catchUp();
+      transfers.awaitProgress();
+      assertThat(transfers.refusals()).isEmpty();
+    }
+    rig.assertSame("TABLE stock", "TABLE reserved");
+  }
+
+  @Test
+  void copiesThatWaitForATransactionLeaveNoSlotsOnceTheyAreCancelled() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY); ALTER PUBLICATION \"For us\" ADD TABLE t");
+    rig.follow();
+    try (Connection open = rig.connectUpstream()) {
+      PostgresRig.run(open, "BEGIN", "INSERT INTO t VALUES (1)");
+      assertThatThrownBy(() ->
+              rig.run("SET statement_timeout = '2s'", "CREATE TABLE t FROM SOURCE shop (REFERENCE t)"))
+          .hasMessageContaining("cancel");
+      eventually()
+          .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
+    }
+  }
+
+  @Test
+  void harmlessChangesNeedNoCopy() throws SQLException {
+    rig.upstream(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, m mood, n text)",
+        "CREATE TABLE u (id int); DROP PUBLICATION \"For us\"; CREATE PUBLICATION \"For us\" FOR ALL TABLES");
+    rig.follow();
+    rig.run("CREATE TABLE t FROM SOURCE shop (REFERENCE t)");
+    try (Connection open = rig.connectUpstream()) {
+      // A copy would wait for this.
+      PostgresRig.run(open, "BEGIN", "INSERT INTO u VALUES (1)");
+      for (String change :
+          List.of(
+              "INSERT INTO t VALUES (1); TRUNCATE t; ALTER TABLE t ALTER m SET DEFAULT 'calm'",
+              "ALTER TYPE mood ADD VALUE 'glad'; INSERT INTO t VALUES (2)",
+              "VACUUM FULL t",
+              "ALTER TABLE t ADD extra int; INSERT INTO t VALUES (3, 'glad')")) {
+        rig.upstream(change);
+        rig.assertSame("SELECT id, m FROM t");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ALTER TABLE t DROP n; ALTER TABLE t ADD n int DEFAULT 7 | column "n" dropped | SELECT
+          ALTER TABLE t ALTER n TYPE bigint | type of its column "n" | SELECT
+          ALTER TABLE t ALTER n TYPE int USING n + 1 | ALTER COLUMN ... TYPE | SELECT
+          ALTER TYPE mood RENAME VALUE 'calm' TO 'cool' | enum | SELECT
+          ALTER TYPE mood RENAME VALUE 'calm' TO 'cool'; UPDATE t SET m = 'cool'; ALTER TYPE mood RENAME VALUE 'cool' TO 'calm' | enum | SELECT
+          ALTER TABLE t RENAME n TO was; ALTER TABLE t ADD n int; UPDATE t SET n = 9; ALTER TABLE t DROP n; ALTER TABLE t RENAME was TO n | swapped | SELECT
+          ALTER PUBLICATION "For us" DROP TABLE t; DELETE FROM t; ALTER PUBLICATION "For us" ADD TABLE t | has left publication | SELECT
+          ALTER PUBLICATION "For us" SET (publish = 'insert') | publication "For us" | ALTER PUBLICATION "For us" SET (publish = 'insert, update, delete, truncate')
+          ALTER TABLE t DROP CONSTRAINT t_pkey | primary key | ALTER TABLE t ADD PRIMARY KEY (id)
+          DROP TABLE t; CREATE TABLE t (m mood, n int, id int PRIMARY KEY) | was dropped | ALTER PUBLICATION "For us" ADD TABLE t
+          """)
+  void aChangeThatTheStreamHidesStopsTheSourceUntilANewSnapshot(
+      String change, String cause, String repair) throws SQLException {
+    rig.upstream(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t (id int PRIMARY KEY, n int, m mood)",
+        "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (1, 1, 'calm'), (2, 2, NULL)");
+    rig.follow("t", "u");
+    rig.run("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t");
+    rig.upstream(change + "; INSERT INTO u VALUES (1); INSERT INTO t (id, n) VALUES (3, 3)");
+    assertThat(rig.awaitStop()).contains(cause, "snapshot = 'again'");
+    assertThat(rig.rows("SELECT (TABLE total), (SELECT count(*) FROM u), * FROM t"))
+        .containsExactly("3|0|1|1|calm", "3|0|2|2|null");
+    assertThatThrownBy(rig::catchUp).hasMessageContaining("has stopped");
+
+    rig.upstream(repair);
+    rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+    assertThat(rig.rows("TABLE total")).isEqualTo(rig.upstreamRows("SELECT sum(n) FROM t"));
+    rig.upstream("UPDATE t SET n = 4 WHERE id = 3");
+    rig.assertSame("SELECT id, n, m FROM t", "TABLE u");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"does not exist any more", "was recreated", "has lost WAL"})
+  void aSlotThatIsGoneOrNewStopsTheSource(String cause) throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    rig.follow("t");
+    String slot = rig.slots().getFirst();
+    rig.run("ALTER SOURCE shop PAUSE");
+    eventually()
+        .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    rig.upstream("UPDATE t SET id = 2");
+    if (cause.contains("WAL")) {
+      rig.upstream("ALTER SYSTEM SET max_slot_wal_keep_size = 0", "SELECT pg_reload_conf()");
+      eventually()
+          .until(() -> {
+            rig.upstream("SELECT pg_switch_wal()", "CHECKPOINT");
+            return rig.upstreamRows("SELECT wal_status FROM pg_replication_slots").contains("lost");
+          });
+      rig.upstream("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    } else {
+      rig.upstream("SELECT pg_drop_replication_slot('%s')".formatted(slot));
+    }
+    if (cause.contains("recreated")) {
+      rig.upstream("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(slot));
+    }
+    rig.run("ALTER SOURCE shop RESUME");
+    assertThat(rig.awaitStop()).contains(cause);
+    assertThat(rig.rows("TABLE t")).containsExactly("1");
+    rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+    rig.assertSame("TABLE t");
+  }
+}
