@@ -22,8 +22,9 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the tables that are being added or are in doubt, while the stream goes on for the others. A temporary slot
- * gives the copy a position. Their changes wait here meanwhile. It belongs to the stream's thread.
+ * Copies the tables that are being added or are in doubt, while the stream goes on for the others.
+ * A temporary slot gives the copy a position. Their changes wait here meanwhile. It belongs to the
+ * stream's thread.
  */
 final class NewTables implements AutoCloseable {
   /** Beyond this the stream waits for the copy. */

@@ -58,7 +58,10 @@ final class Queries {
     return String.valueOf(failure.getMessage()).replaceAll("\\s*\\R\\s*", " ");
   }
 
-  /** Returns whether a failure is one of the connection, of a restart, or of a race for a lock or a slot. */
+  /**
+   * Returns whether a failure is one of the connection, of a restart, or of a race for a lock or a
+   * slot.
+   */
   static boolean passes(SQLException failure) {
     String state = failure.getSQLState();
     return state == null || state.matches("08...|57...|40...|55P03|42710");

@@ -40,7 +40,8 @@ record Slot(Connection connection, SlotOptions options) {
    * the server does not notice that its client has gone.
    */
   Slot ofCopies() {
-    return new Slot(connection, new SlotOptions(options.owner(), "tidemark_copy_" + options.owner(), 0));
+    return new Slot(
+        connection, new SlotOptions(options.owner(), "tidemark_copy_" + options.owner(), 0));
   }
 
   void requireFree() throws SQLException {

@@ -8,8 +8,8 @@ import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.progress.SlotOrders;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.runtime.Clock;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,8 +93,9 @@ public final class SlotReader implements SourceReader {
         start = delivered;
       }
       try {
-        doubts = new SlotSession(source, tables, clock, own, fresh, () -> orders)
-            .run(start, doubts, () -> note(own, null, null));
+        doubts =
+            new SlotSession(source, tables, clock, own, fresh, () -> orders)
+                .run(start, doubts, () -> note(own, null, null));
       } catch (SqlException e) {
         return stop(own, e.getMessage());
       } catch (SQLException e) {

@@ -64,7 +64,8 @@ final class SlotSession {
    * @param doubts what the last attempt has returned
    * @param onReady hears that the slot answers
    */
-  Set<RelationId> run(SlotState delivered, Set<RelationId> doubts, Runnable onReady) throws SQLException, InterruptedException {
+  Set<RelationId> run(SlotState delivered, Set<RelationId> doubts, Runnable onReady)
+      throws SQLException, InterruptedException {
     long millis = orders.get().millis();
     try (Connection control = crew.keep(source.connect());
         Connection replication =
@@ -123,16 +124,16 @@ final class SlotSession {
       }
     }
     return SlotState.FIRST
-            .with()
-            .snapshot(source.slot.snapshot())
-            .server(server.identity())
-            .lsn(snapshot.lsn())
-            // The offset rises, so that a wait can tell the new rows from the old.
-            .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
-            .events(old.events())
-            .tables(copied)
-            .refused(old.refused())
-            .build();
+        .with()
+        .snapshot(source.slot.snapshot())
+        .server(server.identity())
+        .lsn(snapshot.lsn())
+        // The offset rises, so that a wait can tell the new rows from the old.
+        .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
+        .events(old.events())
+        .tables(copied)
+        .refused(old.refused())
+        .build();
   }
 
   private List<Relation.SourceTable> copiedIn(SlotState state) {

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotState;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Decides from PostgreSQL's catalog whether a table can go on, is in doubt, or stops its source.
@@ -39,7 +39,10 @@ final class TableReview {
 
   /** Returns the state for a stream to start from, given the tables that have been copied in it. */
   static SlotState atStart(
-      SlotState state, List<Relation.SourceTable> copied, Set<RelationId> doubts, UpstreamCatalog catalog)
+      SlotState state,
+      List<Relation.SourceTable> copied,
+      Set<RelationId> doubts,
+      UpstreamCatalog catalog)
       throws SQLException {
     SortedMap<RelationId, CopiedTable> tables = new TreeMap<>(state.tables());
     Map<Long, UpstreamTable> found =

@@ -84,7 +84,8 @@ record UpstreamTable(
   }
 
   /** Returns the marks as they are now, or throws what has happened that the stream cannot show. */
-  TableMarks marksAfter(TableMarks before, Relation.SourceTable ours, UpstreamCatalog.TypeParts parts) {
+  TableMarks marksAfter(
+      TableMarks before, Relation.SourceTable ours, UpstreamCatalog.TypeParts parts) {
     for (int i = 0; i < ours.columns().size(); i++) {
       int number = before.numbers().get(i);
       String column = ours.columns().get(i).name();
@@ -131,7 +132,8 @@ record UpstreamTable(
     // PostgreSQL keeps only a table that a publication names from being UNLOGGED.
     boolean mayHaveBeenUnlogged =
         mayBeRewrittenSince(before)
-            && ways.stream().noneMatch(way -> way.startsWith("table") && before.ways().contains(way));
+            && ways.stream()
+                .noneMatch(way -> way.startsWith("table") && before.ways().contains(way));
     boolean mayHaveBeenPartition = isAltered && isViaRoot;
     boolean mayHaveLentName = isAltered && now.otherVersions() != before.otherVersions();
     return mayHaveBeenUnlogged || mayHaveBeenPartition || mayHaveLentName;

@@ -83,7 +83,10 @@ public record SlotState(
 
   @Override
   public boolean isHalfApplied() {
-    return isTorn || open != null || lsn < exactFrom || tables.values().stream().anyMatch(CopiedTable::isInDoubt);
+    return isTorn
+        || open != null
+        || lsn < exactFrom
+        || tables.values().stream().anyMatch(CopiedTable::isInDoubt);
   }
 
   @Override

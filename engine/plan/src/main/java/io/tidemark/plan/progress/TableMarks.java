@@ -33,4 +33,5 @@ public record TableMarks(
     long otherVersions,
     long fields,
     int labelCount,
-    long labels) implements TableMarksBuilder.With {}
+    long labels)
+    implements TableMarksBuilder.With {}

@@ -1,7 +1,6 @@
 package io.tidemark.systemtests.sources;
 
 import static io.tidemark.testkit.Waiting.eventually;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,9 +10,7 @@ import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -23,8 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
 
 /** What PostgreSQL's stream does not show stops a source, or has a table copied again. */
 @SharedCluster
@@ -78,7 +73,8 @@ class PostgresChangesTest {
         "ALTER SOURCE shop PAUSE");
     rig.upstream(
         change
-            .replace("$", "DELETE FROM t WHERE id = 1; UPDATE t SET n = 'c'; INSERT INTO t VALUES (3)")
+            .replace(
+                "$", "DELETE FROM t WHERE id = 1; UPDATE t SET n = 'c'; INSERT INTO t VALUES (3)")
             .split("COMMIT;", -1));
     rig.run("ALTER SOURCE shop RESUME");
     rig.assertSame("TABLE t", "TABLE plain");
@@ -115,10 +111,12 @@ class PostgresChangesTest {
     try (Connection open = rig.connectUpstream()) {
       PostgresRig.run(open, "BEGIN", "INSERT INTO t VALUES (1)");
       assertThatThrownBy(() ->
-              rig.run("SET statement_timeout = '2s'", "CREATE TABLE t FROM SOURCE shop (REFERENCE t)"))
+              rig.run(
+                  "SET statement_timeout = '2s'", "CREATE TABLE t FROM SOURCE shop (REFERENCE t)"))
           .hasMessageContaining("cancel");
       eventually()
-          .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
+          .until(
+              () -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
     }
   }
 
