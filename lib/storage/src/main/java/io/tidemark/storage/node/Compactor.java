@@ -81,17 +81,20 @@ final class Compactor {
     }
   }
 
-  /** Marks the replicas whose segments hold much that has been deleted, dropped or unpinned. */
+  /**
+   * Marks the replicas whose segments hold much that has been deleted, dropped or unpinned. Rows
+   * that expire as fast as they are logged do not count, since a replica's turn removes those.
+   */
   void findBloat() {
     List<StoredReplica> all = replicas.get();
+    long sparedBytes = Math.max(logAllowance.least() / FILES_PER_ALLOWANCE, logAllowance.burstBytes());
     for (StoredReplica replica : all) {
       Size size = replica.state.size();
       long needed = size.liveBytes() + size.pinnedBytes();
       // In a spilled replica, newer segments hide rows of older ones all the time.
       long slack = size.liveBytes() / (replica.state.isSpilled() ? 2 : 4) + size.pinnedBytes() / 4;
       if (size.collections() != replica.rewrittenAtCollections
-          && replica.state.stack().dataBytes()
-              > needed + slack + logAllowance.least() / FILES_PER_ALLOWANCE / all.size()) {
+          && replica.state.stack().dataBytes() > needed + slack + sparedBytes / all.size()) {
         replica.needsRewrite = true;
       }
     }

@@ -34,6 +34,7 @@ final class LogAllowance {
   private final long burstNanos;
   private final long openedNanos;
   private final long foundBytes;
+  private long burstBytes;
 
   /** Takes the size of the log that the store was opened with. */
   LogAllowance(StoreLimits limits, Clock clock, long foundBytes) {
@@ -48,18 +49,23 @@ final class LogAllowance {
     return limits.minLogBytes();
   }
 
+  /** Returns how much of the last allowance was granted for the load, and will go with it. */
+  long burstBytes() {
+    return burstBytes;
+  }
+
   long bytes(List<StoredReplica> replicas, long loggedBytes, long freeDiskBytes, long logBytes) {
     long recent = recentBytes(loggedBytes);
     long lag = 2 * least() + (long) (recent * LAG_NANOS / burstNanos);
     long expected = Math.max(recent, (ONSETS_PER_BURST - 1) * latestBytes(loggedBytes));
-    long burst =
+    burstBytes =
         Math.min(
             expected, Math.min(limits.burstLogBytes(), freeDiskBytes / FREE_BYTES_PER_BURST_BYTE));
     // A restart replays the log, and with more of it than memory would spill all over again.
     long beside = Math.min(roomBeside(replicas, lag), limits.memoryBytes());
     // The checkpoints that trim the log need room too.
     long affordable = (freeDiskBytes + logBytes) / FREE_BYTES_PER_BURST_BYTE;
-    return Math.max(Math.max(least(), burst), Math.min(beside, affordable));
+    return Math.max(Math.max(least(), burstBytes), Math.min(beside, affordable));
   }
 
   private static long roomBeside(List<StoredReplica> replicas, long lag) {
