@@ -30,8 +30,9 @@ class SteeringTest {
   private static final int LANES = 6;
 
   private final EventLog log = new EventLog(PARTITIONS);
+  private final EventLog calm = new EventLog(1);
   private final Payments three =
-      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
+      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", calm));
   private final List<Long> lagsMillis = new ArrayList<>();
   private long sent;
 
@@ -55,6 +56,19 @@ class SteeringTest {
     delayRows(() -> Math.max(0, 600 - three.simulation.now().toMillis() % 1100));
     sendFor(30);
     assertLags(400, 1000);
+  }
+
+  @Test
+  void pacingByCutsEndsWithTheBacklogAlthoughEpochsAreSlow() {
+    start(0.3);
+    three.runAndWait(SOURCE.formatted("calm"));
+    three.runAndWait(
+        "CREATE MATERIALIZED VIEW pair AS SELECT count(*) FROM (TABLE s UNION ALL TABLE calm) a");
+    delayRows(() -> 90);
+    resumeAfter(2);
+    sendFor(10);
+    // Paced epochs trail by 1.3 s and more.
+    assertThat(lagsMillis.subList(60, 90)).allMatch(lag -> lag <= 1000);
   }
 
   @Test

@@ -53,6 +53,12 @@ public final class CutPacing {
   /** How many offsets of each partition the last epoch that has committed has passed. */
   private final Map<RelationId, long[]> lastRead = new HashMap<>();
 
+  /** When each epoch that has yet to commit was planned, by the wall clock. */
+  private final Map<Long, Long> plannedMillis = new HashMap<>();
+
+  /** The sources of which the last epoch that has committed had what there was at its plan. */
+  private final Set<RelationId> keptUp = new HashSet<>();
+
   /** The ends of the last plan. */
   private Map<RelationId, long[]> lastEnds = Map.of();
 
@@ -96,9 +102,16 @@ public final class CutPacing {
     List<NodeId> members = assignment.memberNodes();
     double[] passed = new double[members.size()];
     lastRead.clear();
+    keptUp.clear();
+    long healthyMillis =
+        requireNonNull(plannedMillis.remove(plan.stamp().epoch())) - assignment.timings().healthyLagMillis();
     shortfalls.retain(epoch.sources().keySet());
     for (Feed feed : plan.feeds()) {
-      long[] offsets = requireNonNull(epoch.sources().get(feed.source())).offsets();
+      SourceProgress after = requireNonNull(epoch.sources().get(feed.source()));
+      if (after.completeMillis() >= healthyMillis) {
+        keptUp.add(feed.source());
+      }
+      long[] offsets = after.offsets();
       SourceProgress before = previous.sources().get(feed.source());
       long[] from = before == null ? feed.starts() : Offsets.later(feed.starts(), before.offsets());
       long[] read = Offsets.between(from, offsets);
@@ -120,6 +133,7 @@ public final class CutPacing {
    * @param running the sources that have views, and are neither paused nor stopped
    */
   public List<Feed> pace(
+      long epoch,
       List<Feed> feeds,
       Catalog catalog,
       Map<RelationId, SourceProgress> progress,
@@ -128,8 +142,12 @@ public final class CutPacing {
       Assignment assignment,
       int eventBudget) {
     Round round = new Round(catalog, progress, running, eventBudget);
-    long recentMillis = clock.wallMillis() - assignment.timings().pacedLagMillis();
-    feeds.forEach(feed -> round.add(feed, backpressure.holds(feed.source()), recentMillis));
+    long nowMillis = clock.wallMillis();
+    plannedMillis.put(epoch, nowMillis);
+    for (Feed feed : feeds) {
+      long lagMillis = assignment.timings().pacedLagMillis(keptUp.contains(feed.source()));
+      round.add(feed, backpressure.holds(feed.source()), nowMillis - lagMillis);
+    }
     outNanos.keySet().retainAll(round.feeds.keySet());
     leftNanos.keySet().retainAll(round.out);
     round.pace(new LaneShares(capacity.offsets(assignment.memberNodes(), eventBudget), lastRead));
