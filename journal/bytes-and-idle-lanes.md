@@ -1,0 +1,68 @@
+# Bytes written, and lag with idle lanes
+
+**Problem.** At the full load the fraud rules [fell 2 to 3 s behind](indexes-before-moves.md#at-the-full-load) from second 80, while CPU use fell and 572 MB a second were written. The guess was the disk. It was also open whether the steering adds to such a lag.
+
+**Decisions.** Rows that expire as fast as they are logged no longer make a replica count as bloated. And the pacing by cuts ends once the readers have caught up, even if the epochs are slow.
+
+## The bytes, by cause
+
+The real dataflow and store ran on one thread, with an eighth of the rate, keys, shards, memory and log, so that each shard had its full load. They had four of the main job's views, without `top_sellers`, and the four rules.
+The figures are one follower's MB in 20 s of events, as the mean from second 80 to 220. Times 1.2, they are the MB a second of three nodes at the full size.
+
+| Table | Log | Segments before |
+| --- | --- | --- |
+| The main job's views | 112 | 75 |
+| Chunks of `buyer_bursts` | 17 | 40 |
+| Chunks of `country_hops`, with its base | 42 | 79 |
+| Chunks of `seller_dollars` | 32 | 10 |
+| Its sums | 14 | 0 |
+| Sketches of `closed_minutes` | 41 | 0 |
+
+The sketches have the same 40 groups at any size, so their share is overstated here.
+
+| Cause | Before | Now |
+| --- | --- | --- |
+| Log | 263 | 263 |
+| Checkpoints in their turn | 146 | 144 |
+| Rewrites for bloat | 67, and up to 125 | 0 |
+| All | 476, and up to 536 | **408**, and up to 428 |
+| The roofline: the log, and one round of checkpoints without any chunk | 319 | 319 |
+
+Both had a log of up to 4 GiB at the full size. The run that fell behind still had 2 GiB, which doubles the checkpoints. So its peaks were about 800 MB a second.
+On a virtual disk like that one, three writers with an fsync every 80 ms reached 900 MB a second.
+
+| Option | Outcome |
+| --- | --- |
+| **Spare what one round logs** | A replica's segments may hold as many more dead bytes as its share of what the last minute has logged. Its turn removes them anyway, and the allowance goes with the load. It saves 14%, and all of the bursts. |
+| Pace the rewrites | Not built. It would keep their bytes. |
+| Keep chunks out of the segments | Not built. They are 61% of the segments, but most live for longer than the log's 40 s, so they must be written once more. Writing each at most once would save about a tenth of all bytes. It needs segments by table, in the manifest, exports and backups too. |
+| Keep the log's fsyncs from queuing behind segments | No gain. A model had three writers with 100 MB a second of log each, and 85 of segments. The log's write and fsync had a p99 of 42 ms alone, 73 and 85 with segments synced nine at a time as today, 77 with each synced at once, and 100 and 103 with `sync_file_range` after every 2 MB. |
+
+So the store is now 1.3 times above that roofline, and the log is two thirds of its bytes. A chunk takes 9 to 17 bytes for an order.
+
+## Pacing that did not end
+
+A source's epochs [end on cuts](pacing-by-cuts.md) once its last commit lacks events that are a second old. But a paced epoch gets its ends when it is planned, three epochs before its commit, from a cut that is up to 200 ms old.
+With epochs of about 200 ms or more, that alone is a second. So any hiccup began a pacing that lasted for good. Longer epochs cost less CPU time for each event, so this too shows as more lag with fewer busy cores.
+
+A source now gets 1.9 s instead, just within the tolerance of the gate, while the last epoch to commit had all but 500 ms of what there was when it was planned. In a real backlog it has not, and the second holds as before.
+
+Three simulated workers read two sources that a view ties, through three exchanges. The figures are the worst lag in s before a stall of 3 s, and from 35 to 50 s after it.
+
+| Each hop, and the lanes' load | Before: calm, after | Now: calm, after |
+| --- | --- | --- |
+| 30 ms, 80% | 0.8, **1.7** | 0.8, 0.7 |
+| 60 ms, 70% | 0.9, **1.8** | 0.9, 1.0 |
+| 90 ms, 60% | **3.4**, **2.1** | 1.0, 1.0 |
+| 170 ms, 40% | **3.1**, 1.9 | 1.4, 1.4 |
+| 250 ms, 20% | **2.9**, 2.5 | 2.1, 1.9 |
+| 330 ms, 20% | 4.0, 3.2 | 3.9, 3.2 |
+
+Bounds of 750 and 1,000 ms in place of the 500 were no better. At 80% the pacing can come and go for up to 20 s before it ends, with a lag of up to 2.2 s.
+
+## What is left
+
+- **Each entry into pacing has two or three empty epochs,** since the free ones before them have read past the latest cut. That adds about half a second.
+- **A stride is whole cuts.** Where one fits and two do not, up to half of the share goes unused. With the short epochs that bystanders get, a simulated cluster took one cut of 200 ms every 224 ms, and fell behind with its lanes half idle.
+- **Waits do not shrink the budget of events,** which goes by the lanes' own time. A worker's room in bytes does shrink when its stages overrun the deadline by half, and that time includes its waits for the others. It was not seen to bind.
+- **`cluster up` gives each of three nodes a third of the cores as lanes.** After a kill on 16 cores only 12 lanes are left, so some cores must idle however far behind they are.
