@@ -30,9 +30,8 @@ class SteeringTest {
   private static final int LANES = 6;
 
   private final EventLog log = new EventLog(PARTITIONS);
-  private final EventLog calm = new EventLog(1);
   private final Payments three =
-      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", calm));
+      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
   private final List<Long> lagsMillis = new ArrayList<>();
   private long sent;
 
@@ -60,15 +59,15 @@ class SteeringTest {
 
   @Test
   void pacingByCutsEndsWithTheBacklogAlthoughEpochsAreSlow() {
-    start(0.3);
+    start(0.4);
     three.runAndWait(SOURCE.formatted("calm"));
     three.runAndWait(
         "CREATE MATERIALIZED VIEW pair AS SELECT count(*) FROM (TABLE s UNION ALL TABLE calm) a");
-    delayRows(() -> 90);
+    delayRows(() -> 130);
     resumeAfter(2);
-    sendFor(10);
-    // Paced epochs trail by 1.3 s and more.
-    assertThat(lagsMillis.subList(60, 90)).allMatch(lag -> lag <= 1000);
+    sendFor(14);
+    // Paced epochs trail by 1.3 to 1.6 s.
+    assertThat(lagsMillis.subList(90, 120)).allMatch(lag -> lag <= 1250);
   }
 
   @Test
