@@ -70,13 +70,16 @@ class LogLengthTest extends StoreStory {
   /** Chunks go ten seconds' worth at a time, as in a window's round of cleaning. */
   private void dropOldChunks(Shard shard) {
     if (epoch % 20 == 0) {
-      List<String> old = LongStream.range(0, 20).mapToObj(i -> "chunk " + (epoch - CHUNK_EPOCHS + i)).toList();
+      List<String> old =
+          LongStream.range(0, 20).mapToObj(i -> "chunk " + (epoch - CHUNK_EPOCHS + i)).toList();
       Rows.putAll(shard, STOCK, old, _ -> null);
     }
   }
 
   private void churn(int seconds) {
-    run(seconds, shard -> Rows.putAll(shard, STOCK, KEYS, _ -> "%020d".formatted(random.nextLong())));
+    run(
+        seconds,
+        shard -> Rows.putAll(shard, STOCK, KEYS, _ -> "%020d".formatted(random.nextLong())));
   }
 
   private void run(int seconds, Consumer<Shard> change) {

@@ -104,7 +104,8 @@ public final class CutPacing {
     lastRead.clear();
     keptUp.clear();
     long healthyMillis =
-        requireNonNull(plannedMillis.remove(plan.stamp().epoch())) - assignment.timings().healthyLagMillis();
+        requireNonNull(plannedMillis.remove(plan.stamp().epoch()))
+            - assignment.timings().healthyLagMillis();
     shortfalls.retain(epoch.sources().keySet());
     for (Feed feed : plan.feeds()) {
       SourceProgress after = requireNonNull(epoch.sources().get(feed.source()));

@@ -87,7 +87,8 @@ final class Compactor {
    */
   void findBloat() {
     List<StoredReplica> all = replicas.get();
-    long sparedBytes = Math.max(logAllowance.least() / FILES_PER_ALLOWANCE, logAllowance.burstBytes());
+    long sparedBytes =
+        Math.max(logAllowance.least() / FILES_PER_ALLOWANCE, logAllowance.burstBytes());
     for (StoredReplica replica : all) {
       Size size = replica.state.size();
       long needed = size.liveBytes() + size.pinnedBytes();
