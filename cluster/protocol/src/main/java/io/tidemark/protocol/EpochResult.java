@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mostEvents the largest number of events that one of its lanes read
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
+ * @param inputShare how much of its heap the readers' rows for one of its shards took, at most
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
  * @param costs those of the paced and the new views, and of all views and sources that took much
@@ -30,6 +31,7 @@ public record EpochResult(
     int mostEvents,
     ReadingEffort effort,
     long changedBytes,
+    double inputShare,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs,

@@ -38,6 +38,7 @@ public final class Steering {
   private final ViewFailures failures = new ViewFailures();
   private final PacedViews paced = new PacedViews();
   private final ReadingCapacity capacity = new ReadingCapacity();
+  private final HeapPacing inHeap = new HeapPacing();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private long lagMillis;
@@ -88,7 +89,7 @@ public final class Steering {
         worst.freeDiskShare() == 0
             ? 0
             : Math.max(TRICKLE_EVENTS, (int) (allocation.laneEvents() * share(worst)));
-    return liveOnDisk.limit(wanted, sources(feeds, EpochPlan.Feed::reading), worst);
+    return liveOnDisk.limit(inHeap.limit(wanted), sources(feeds, EpochPlan.Feed::reading), worst);
   }
 
   /** Returns the {@linkplain EpochPlan.Feed#reservedEvents reserve} of a bystander's source. */
@@ -152,6 +153,7 @@ public final class Steering {
     sealedNanos = OptionalLong.of(nowNanos);
     prices.sealed(plan, catalog, latest, paced.views(), results, workNanos);
     observeBytes(results, plan);
+    inHeap.observe(results);
     return workNanos;
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class StarvedMachines {
 
   /** A machine with less to do waits less, and a host's troubles come in spells. */
   private static final long TERM_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private static final long LEAST_TERM_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** How much of the past a review keeps. */
   private static final double FADING = 0.75;
@@ -80,15 +83,14 @@ final class StarvedMachines {
     }
   }
 
-  /** At the most that may be relieved, it takes the place only of one that is far better. */
+  /** At the most that may be relieved, it takes the place only of one that has been quiet. */
   private void relieve(String machine, int most) {
     if (relieved.size() >= most) {
-      String mildest =
-          relieved.keySet().stream().min(Comparator.comparingDouble(this::nanosOf)).orElseThrow();
-      if (nanosOf(machine) <= FACTOR * nanosOf(mildest)) {
+      var quietest = Collections.min(relieved.entrySet(), Map.Entry.comparingByValue());
+      if (clock.nanos() - quietest.getValue() < LEAST_TERM_NANOS) {
         return;
       }
-      relieved.remove(mildest);
+      relieved.remove(quietest.getKey());
     }
     relieved.put(machine, clock.nanos());
     LOG.warn("The workers on {} lead nothing for now, because it is short of CPU time", machine);

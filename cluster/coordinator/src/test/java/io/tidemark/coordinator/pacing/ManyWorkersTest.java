@@ -34,6 +34,16 @@ class ManyWorkersTest {
     assertThat(model.allocate().laneEvents()).as(what).isEqualTo(events);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0.01, 400000", "0, 0.125, 50000", "0, 100, 2000", "1, 0.125, 400000"})
+  void anEpochFitsTheHeapOfTheFullestShardsLeader(long replayed, double inputShare, int events) {
+    ReadingEffort effort = new ReadingEffort(1, 100_000, replayed, 0.01);
+    seal(List.of(result(50, 50), ModelWorker.result(effort, Map.of(), MILLI, MILLI, inputShare)));
+
+    assertThat(model.steering.eventsPerLane(model.allocate(), ModelWorker.ROOMY, List.of()))
+        .isEqualTo(events);
+  }
+
   @Test
   void aFirstReaderIsTriedWithLittleAndLaterOnesAreLikeTheOthers() {
     ReadingCapacity capacity = new ReadingCapacity();
@@ -49,7 +59,7 @@ class ManyWorkersTest {
 
   private static EpochResult result(long busyMillis, long cpuMillis) {
     return ModelWorker.result(
-        new ReadingEffort(1, 100_000, 0, 0.01), Map.of(), busyMillis * MILLI, cpuMillis * MILLI);
+        new ReadingEffort(1, 100_000, 0, 0.01), Map.of(), busyMillis * MILLI, cpuMillis * MILLI, 0);
   }
 
   private void seal(List<EpochResult> results) {

@@ -44,7 +44,7 @@ final class ModelWorker {
       Map<RelationId, ViewCost> costs,
       long busyNanos,
       long waitNanos) {
-    EpochResult result = result(effort, costs, busyNanos, busyNanos);
+    EpochResult result = result(effort, costs, busyNanos, busyNanos, 0);
     long closedNanos = nowNanos;
     nowNanos += busyNanos + waitNanos;
     var _ = steering.sealed(plan, catalog, latest, List.of(result), closedNanos, nowNanos);
@@ -53,7 +53,11 @@ final class ModelWorker {
 
   /** Makes the result of lanes that took some time, and had a CPU for a part of it. */
   static EpochResult result(
-      ReadingEffort effort, Map<RelationId, ViewCost> costs, long busyNanos, long cpuNanos) {
+      ReadingEffort effort,
+      Map<RelationId, ViewCost> costs,
+      long busyNanos,
+      long cpuNanos,
+      double inputShare) {
     return new EpochResult(
         1,
         List.of(),
@@ -61,6 +65,7 @@ final class ModelWorker {
         (int) (effort.events() / effort.lanes()),
         effort,
         1,
+        inputShare,
         new TreeMap<>(),
         List.of(),
         new TreeMap<>(costs),

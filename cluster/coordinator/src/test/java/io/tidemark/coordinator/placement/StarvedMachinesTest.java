@@ -55,15 +55,16 @@ class StarvedMachinesTest {
   }
 
   @Test
-  void oneInEightIsAndOnlyAFarWorseOneTakesItsPlace() {
+  void oneInEightIsAndGivesUpItsPlaceOnlyAfterItHasBeenQuiet() {
     stop("m1", 200);
     stop("m2", 300);
     stop("m3", 400);
     assertThat(after(10, IDLE, true)).containsExactly("m2", "m3");
 
-    stop("m1", 500);
-    assertThat(after(10, IDLE, true)).containsExactly("m2", "m3");
     stop("m1", 900);
+    assertThat(after(60, IDLE, true)).containsExactly("m2", "m3");
+    stop("m2", 0);
+    assertThat(after(20, IDLE, true)).containsExactly("m2", "m3");
     assertThat(after(10, IDLE, true)).containsExactly("m1", "m3");
   }
 

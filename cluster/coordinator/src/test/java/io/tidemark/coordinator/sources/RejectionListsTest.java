@@ -42,6 +42,7 @@ class RejectionListsTest {
                     0,
                     ReadingEffort.NONE,
                     0,
+                    0,
                     new TreeMap<>(Map.of(SOURCE, list)),
                     List.of(),
                     new TreeMap<>(),

@@ -348,6 +348,7 @@ public final class EpochPipeline {
     epoch.unsealed = run.shardsLeftOpen();
     if (epoch.stage == 1) {
       epoch.exchange.addBusyStages(run.pendingStages());
+      epoch.inputShare = (double) run.mostInputBytes() / context.memory().heapBytes();
     }
 
     // The stage ends with its last shard, and waits for no lane that has been busy elsewhere.

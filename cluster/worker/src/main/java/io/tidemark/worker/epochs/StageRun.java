@@ -98,6 +98,14 @@ final class StageRun {
     return IntStream.of(shards).filter(neededLater::get).toArray();
   }
 
+  /** Returns the size of the fullest shard's rows for the first stage. */
+  long mostInputBytes() {
+    return parcels.getFirst().values().stream()
+        .mapToLong(rows -> rows.stream().mapToLong(parcel -> parcel.length).sum())
+        .max()
+        .orElse(0);
+  }
+
   int shardCount() {
     return shards.length;
   }

@@ -58,6 +58,7 @@ final class WorkerEpoch {
   int mostEvents;
   ReadingEffort effort = ReadingEffort.NONE;
   long changedBytes;
+  double inputShare;
   WriteSequencer.@Nullable Turn writes;
 
   /**
@@ -161,6 +162,7 @@ final class WorkerEpoch {
         mostEvents,
         effort,
         changedBytes,
+        inputShare,
         storedRejections,
         writes == null ? List.of() : writes.written(),
         costs(),
