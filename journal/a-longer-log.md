@@ -41,7 +41,7 @@ A throwaway driver ran the five views over a leader's and a follower's real stor
 | The log holds 20 s for each lane, up to 60 s. Its cap is 1 GiB for each, from 2 to 4. | Checkpoints take 0.11 cores instead of 0.28. In the driver a replica's files take 68 ns an event instead of 104. | 1.8 times the disk. A store with an eighth of the load opened in 1.06 s instead of 0.63. A worker with one lane is as before. |
 | The log that a start finds counts as recent. | A restarted node does not write all its replicas while it is cold. Not timed. | |
 | After a little of a broker's answer, the rest gathers for 1 ms. A broker sends each partition's part by itself. | The fetching thread woke 223 times a second instead of 1,157, and took 0.83 of its time. | Up to 1 ms for an event |
-| A lane ships rows in blocks from 64 rows a flush on. It took two for each shard. | At 100,000 events a second, the leader takes 0.92 and shipping 0.88. The full load did so already. | Groups at low rates are packed, and so [about a quarter larger](packed-groups.md). Followers take 1% more. |
+| A lane ships rows in blocks from 128 rows a flush on. It took two for each shard. | Measured with 64, which the same routes pass: at 100,000 events a second, the leader takes 0.92 and shipping 0.88. The full load did so already. | Groups at low rates are packed, and so [about a quarter larger](packed-groups.md). Followers take 1% more. |
 | Joint look-ups read their rows under the lock that they had taken to fetch them. | Their reads of the store are 2.6% of the gateway's loop instead of 3.4. | |
 | The control loop walks its replicas in a list, and stops early. | Not timed apart from the new codec | |
 

@@ -78,7 +78,7 @@ more rows than records. Blocks are smaller, since a record also carries three le
 Records remain for what blocks do badly:
 
 - Few keys, or a key with most of the rows. Those pass the 70%.
-- Under two rows a shard between two flushes, and [under 64 in all](a-longer-log.md#each-change-by-itself). It was eight until blocks got
+- Under two rows a shard between two flushes, and [under 128 in all](a-longer-log.md#each-change-by-itself). It was eight until blocks got
   [one layout and rows of a fixed width](write-path.md).
 - Strings over 55 bytes, numerics beyond a long, and intervals.
 - A shard that gets over 32,768 rows for one aggregate combines them into records first, which bounds its scratch memory.
