@@ -5,6 +5,30 @@ The goal is the full main job with at most 1.5 times the CPU time of three nodes
     bin/tidemark bench marrowgate --rate 2500000 --connections 8000 --warmup 40 --seconds 20 --samples 0 \
       --kafka-dir /dev/shm --nodes 16 --engine-cores 16
 
+## The latest runs
+
+These are single runs on 32 quiet CPUs, and the two commits ran on different machines. Every answer was right. A serving node, added by `--serving 1 --serving-cores N`, has CPUs of its own, and its CPU time is counted. [What the nodes spend](../sixteen-small-nodes.md) has the changes between them.
+
+| Commit | Nodes | Cores | Fresh after, s | Freshness p50 and p99, ms | Queries' p50 and p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 143799756 | 3 | 5.6 | 10 | 131, 285 | 2.7, 6.5 |
+| 143799756 | 16, with 200 queries a second | 7.6 | 8 | 118, 175 | 1.2, 5.3 |
+| 143799756 | 16 | 15.1 | never | 12,431, 17,759 | 12, 139 |
+| 143799756 | 16 and a serving node on 4 CPUs | 10.7 | 12 | 131, 224 | 3.7, 31 |
+| fd8438720 | 16. **Some shards lacked a copy for a time, so it does not count.** | 15.2 | 52 | 2,259, 7,091 | 9.4, 125 |
+| fd8438720 | 16 and a serving node on 6 CPUs | 10.7 | 22 | 214, 383 | 3.4, 19 |
+| fd8438720 | … measured after 90 s | 9.6 | 19 | 208, 355 | 3.2, 18 |
+| fd8438720 | … with each of the 16 stopped for a tenth of the time | 10.3 | 33 | 955, 1,694 | 3.6, 195 |
+
+The stops were SIGSTOP for 100 to 300 ms, with exponential gaps of 1.8 s on average, from the 35th second on. The longest lag was 1,931 ms. Two more runs of 143799756 were never fresh and lacked copies: one with each node pinned to one CPU, and one with these stops on a badly disturbed host.
+The third and fourth rows met memory that their machine had never touched, and waited 20 s for its host. For the last four, 56 GiB were touched and `prepare` was run beforehand.
+
+With a serving node, freshness and the stops are within their limits. **The CPU time, the first 10 s and the queries' p99 are not.** The workers' control loops fell from 1.17 cores to 1.01, their lanes from 3.25 to 3.10 and their compilers from 1.18 to 0.82, while the serving node's loops rose from 1.64 to 1.85. The total did not move.
+
+**The later commit takes longer to become fresh,** with 3 of the workers' 16 cores or more idle. The cause was not isolated. It may be the longer epochs, or the pacing by cuts, which then kept itself going with slow epochs. The queries' tail is probably their wait for the serving node to apply an epoch, which takes 75 ms of CPU time.
+
+## Earlier runs
+
 These are single runs on a virtual machine with 32 AMD EPYC CPUs. Every answer was right, and every shard had three copies. "Reviews" is the build with [rankings without lockstep](../rankings-without-lockstep.md), before the [shorter routes and longer epochs](../shorter-routes.md).
 
 | | 3 nodes on 8 cores, reviews | 16, before | 16 and a serving node on 4 more cores, reviews |
