@@ -5,7 +5,6 @@ import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -113,28 +112,44 @@ final class FileSurvey {
         fresh.add(object);
       }
     });
+    Map<ObjectStore.Version, ObjectStoreFailure> refused = new HashMap<>(damaged);
     List<FileInspector.Finding> found =
         fresh.stream().map(opened::get).filter(Objects::nonNull).toList();
-    append(followMoves(found, gone, files), files);
+    append(followMoves(found, gone, files, refused), files);
     return new Result(
         files.equals(log.files) ? null : new FileLog(files, source.partitions()).pack(),
-        fresh.stream().map(damaged::get).filter(Objects::nonNull).findFirst().orElse(null));
+        fresh.stream().map(refused::get).filter(Objects::nonNull).findFirst().orElse(null));
   }
 
-  /** Gives the listed files that have moved their new names, and returns the other findings. */
-  private static List<FileInspector.Finding> followMoves(
-      List<FileInspector.Finding> found, List<Integer> gone, List<FoundFile> files) {
-    Map<FoundFile.Identity, Queue<Integer>> missed = new HashMap<>();
-    gone.forEach(
-        i -> missed.computeIfAbsent(files.get(i).identity(), _ -> new ArrayDeque<>()).add(i));
+  /**
+   * Gives the listed files that have moved their new names, refuses those that may have, and
+   * returns the other findings.
+   */
+  private List<FileInspector.Finding> followMoves(
+      List<FileInspector.Finding> found,
+      List<Integer> gone,
+      List<FoundFile> files,
+      Map<ObjectStore.Version, ObjectStoreFailure> refused) {
+    Map<FoundFile.Likeness, List<Integer>> missed = new HashMap<>();
+    gone.forEach(i -> missed.computeIfAbsent(files.get(i).likeness(), _ -> new ArrayList<>()).add(i));
     List<FileInspector.Finding> others = new ArrayList<>();
     for (FileInspector.Finding each : found) {
-      Queue<Integer> places = missed.get(each.file().identity());
-      if (places == null || places.isEmpty()) {
+      FoundFile file = each.file();
+      List<Integer> alike = missed.getOrDefault(file.likeness(), List.of());
+      Integer same = alike.stream().filter(i -> files.get(i).isSurely(file)).findFirst().orElse(null);
+      if (same != null) {
+        alike.remove(same);
+        files.set(same, file.withTurns(files.get(same).groupTurns()));
+      } else if (alike.isEmpty()) {
         others.add(each);
       } else {
-        int i = places.remove();
-        files.set(i, each.file().withTurns(files.get(i).groupTurns()));
+        refused.put(
+            file.object(),
+            ObjectStoreFailure.loss(
+                "%s may be a copy of %s, which has been counted and is gone; in the option skip_files, name the first if it is, and otherwise the second"
+                    .formatted(
+                        source.place().urlOf(file.name()),
+                        source.place().urlOf(files.get(alike.getFirst()).name()))));
       }
     }
     return others;

@@ -44,10 +44,15 @@ record FoundFile(
   }
 
   /** What a file keeps if it is moved, and still gives the same rows. */
-  record Identity(long bytes, String version, int checksum, List<String> valuedFolders) {}
+  record Likeness(long bytes, int checksum, List<String> valuedFolders) {}
 
-  Identity identity() {
-    return new Identity(
-        object.bytes(), object.version(), checksum, FileColumns.valuedFolders(name()));
+  Likeness likeness() {
+    return new Likeness(object.bytes(), checksum, FileColumns.valuedFolders(name()));
+  }
+
+  /** Returns whether a file that is like it must have its bytes. Equal footers do not prove that. */
+  boolean isSurely(FoundFile like) {
+    return object.bytes() <= ParquetInput.SMALL_BYTES
+        || object.version().equals(like.object.version());
   }
 }

@@ -276,6 +276,20 @@ class FilesTest {
     assertThat(run(sql, "TABLE before_move")).isEqualTo(totalsOf(30_000));
     assertThat(run(sql, "TABLE after_move")).isEqualTo(totalsOf(30_000));
 
+    // A move in S3 is a copy, which may get another ETag.
+    Path aside = Files.move(folder.resolve("done"), dir.resolve("moved_aside"));
+    Path copies = Files.createDirectories(folder.resolve("copies/day=1"));
+    for (String name : List.of("small.parquet", "large.parquet")) {
+      Files.copy(aside.resolve("day=1").resolve(name), copies.resolve(name));
+    }
+    assertFails(
+        sql, totals("doubtful", "moving"), "55000", "copies/day=1/large.parquet may be a copy of");
+    assertThat(run(sql, "TABLE before_move")).isEqualTo(totalsOf(30_000));
+    Files.move(folder.resolve("copies"), dir.resolve("copied_aside"));
+    Files.move(aside, folder.resolve("done"));
+    run(sql, totals("put_back", "moving"));
+    assertThat(run(sql, "TABLE put_back")).isEqualTo(totalsOf(30_000));
+
     // A snapshot of each day, of which the older has expired.
     Files.move(folder.resolve("done/day=1"), folder.resolve("done/day=2"));
     run(sql, totals("second_day WITH (history = 'available')", "moving"));
