@@ -138,7 +138,7 @@ final class FileSurvey {
       List<Integer> alike = missed.getOrDefault(file.likeness(), List.of());
       Integer same = alike.stream().filter(i -> files.get(i).isSurely(file)).findFirst().orElse(null);
       if (same != null) {
-        alike.remove(same);
+        alike.removeIf(same::equals);
         files.set(same, file.withTurns(files.get(same).groupTurns()));
       } else if (alike.isEmpty()) {
         others.add(each);
