@@ -131,12 +131,14 @@ final class FileSurvey {
       List<FoundFile> files,
       Map<ObjectStore.Version, ObjectStoreFailure> refused) {
     Map<FoundFile.Likeness, List<Integer>> missed = new HashMap<>();
-    gone.forEach(i -> missed.computeIfAbsent(files.get(i).likeness(), _ -> new ArrayList<>()).add(i));
+    gone.forEach(
+        i -> missed.computeIfAbsent(files.get(i).likeness(), _ -> new ArrayList<>()).add(i));
     List<FileInspector.Finding> others = new ArrayList<>();
     for (FileInspector.Finding each : found) {
       FoundFile file = each.file();
       List<Integer> alike = missed.getOrDefault(file.likeness(), List.of());
-      Integer same = alike.stream().filter(i -> files.get(i).isSurely(file)).findFirst().orElse(null);
+      Integer same =
+          alike.stream().filter(i -> files.get(i).isSurely(file)).findFirst().orElse(null);
       if (same != null) {
         alike.removeIf(same::equals);
         files.set(same, file.withTurns(files.get(same).groupTurns()));

@@ -50,7 +50,9 @@ record FoundFile(
     return new Likeness(object.bytes(), checksum, FileColumns.valuedFolders(name()));
   }
 
-  /** Returns whether a file that is like it must have its bytes. Equal footers do not prove that. */
+  /**
+   * Returns whether a file that is like it must have its bytes. Equal footers do not prove that.
+   */
   boolean isSurely(FoundFile like) {
     return object.bytes() <= ParquetInput.SMALL_BYTES
         || object.version().equals(like.object.version());
