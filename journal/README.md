@@ -84,6 +84,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Backlogs and false failures](backlogs-and-false-failures.md) | A second round through more relays bounds a worker's peers, and five causes of needless rollbacks are gone. Not yet run on 1,000. |
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 | [Leaving out a machine that half works](leaving-out.md) | Standstills, late fsyncs and late pings are judged against the median. Work never counts. |
+| [Coming back quickly](coming-back.md) | Where the seconds of a restart go. A node makes its own cache of classes. |
 | [A lasting trace of epochs](tracing-epochs.md) | Workers report when they ended each step, and a table shows the median and the last. |
 | [Rankings without lockstep](rankings-without-lockstep.md) | The shared threshold changes only in some epochs, and each shard seals after its own last stage. |
 | [Shorter routes](shorter-routes.md) | Only readers end stage 0, and epochs of larger clusters are longer. |
@@ -125,6 +126,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Indexes as sorted runs](sorted-runs.md) | An epoch's changes are sorted into pages, which merge a bounded part at a time. |
 | [Splicing an index's pages](splicing-pages.md) | Only what changes in a page is logged. |
 | [Windows whose log is their state](logged-windows.md) | Replicas store chunks of the input, and only the leader has an index. |
+| [Indexes before moves](indexes-before-moves.md) | A planned move waits until the next leaders have built their windows' indexes. |
 | [Maxima that cannot fall](lasting-extremes.md) | The planner infers them, and they keep no set of values. |
 | [Shipping the rows of sketches](shipping-sketches.md) | A lane's partial sketch is larger than its rows. |
 
@@ -145,6 +147,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [The archive's files](archive-files.md) | Parquet without Hadoop, and what it costs. |
 | [Following a mirror](following-a-mirror.md) | A source goes on at the same offsets once the last records that it counted compare equal. |
 | [Whose records a replay reads](whose-records.md) | A replay must not take another history's records from the archive. |
+| [Parquet files as a source](parquet-files.md) | The catalog lists the files in order, which makes a folder a log. |
 
 ## SQL and writes
 
@@ -198,6 +201,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if its key remembers having had it. |
 | [A backfill across a changed unit or encoding](changed-reading-options.md) | It is refused, until the user declares the change a correction. |
 | [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |
+| [PostgreSQL as a source](postgres-as-a-source.md) | One slot feeds all tables, and readers get the rows from before a transaction that is half applied. |
 
 ## Serving queries
 
@@ -241,6 +245,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Credentials, users and TLS](security.md) | All nodes share one certificate, and users live in the catalog. |
 | [Rights to read](rights-to-read.md) | A new user reads nothing, and every run of a plan is checked against the newest grants. |
 | [Teams](teams.md) | One authorizer follows PostgreSQL's rights, and a plan's key has the search path. |
+| [pg_dump, dbt and migration tools](tools-of-teams.md) | The catalog gives what it truly has, and no query is recognised by its text. |
+| [Advisory locks](advisory-locks.md) | Gateways lease them from the coordinators. |
 | [The audit log](audit-log.md) | It lives in the coordinators' state, and is bounded. |
 | [One command for a node](one-command-for-a-node.md) | A coordinator with an empty folder asks the others before it founds a cluster. |
 | [Costs and incidents](costs-and-incidents.md) | Workers' totals come with their reports on storage, and the leader logs incidents. |
@@ -254,6 +260,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | Page | What was decided |
 | --- | --- |
 | Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md) and [teams](runs/tested-teams.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
+| [Tests that failed by chance](runs/tests-that-failed-by-chance.md) | One was a needless stop of a source. What makes the tests cheaper, and what does not. |
 | [The strictness of changed tests](runs/strictness-of-changed-tests.md) | Which tests and sentences of the manual had become weaker, and were restored. |
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
 | [The checker of order and gray failures](runs/checker-of-order-and-gray-failures.md) | It has windows, indexes, leaderboards, archives and machines that half work. |
