@@ -100,6 +100,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Shorter loops](shorter-loops.md) | Records are found once, and the loops for JSON and rows keep their values in registers. Work for each shard is now the largest item. |
 | [Huge pages for the heap](huge-pages.md) | ZGC's heap gets huge pages, and scans read packed fields directly. The work for each shard has no large part, and the aims for CPU time stay missed. |
 | [A heap that follows the load](heap-limit.md) | ZGC's soft limit is what is in use and some seconds of garbage. |
+| [A longer log](a-longer-log.md) | Checkpoints come a third as often, for more disk. What else was tried on the main job's CPU time. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
 | [Headroom](headroom.md) | A file holds the room for one round of checkpoints, so that a full disk can still free space. |

@@ -1,12 +1,13 @@
 # Tests that failed by chance
 
-A commit that had passed all tests failed two of them in its next run, and a third failed soon after. Each had a cause.
+A commit that had passed all tests failed two of them in its next run, and two more failed soon after. Each had a cause.
 
 | Test | Cause | Fix |
 | --- | --- | --- |
 | `KafkaTruncationTest`, new leaders and a compacted last record | **A defect.** A reader met a new Kafka leader before the monitor's proof of it was committed, and stopped the source for nothing. A loop of the test failed once in 40 rounds. | The reader waits until the committed proof says that none will come. The loop then passed 100 rounds, and two unit tests have the order that failed. |
 | `BackupFolderTest` | The backup syncs the folders above its own. The test's model of a power cut then listed the system's temporary folder, and another program's file went meanwhile. | The model follows only its own folder. |
 | `ConsoleTest`, a paused sink's age | The age rose only if the pause came before the sink's first send. | The test gives the sink a change to owe. |
+| `ReplaceTest`, the deepest plans | **A defect.** A new view was compiled by whichever thread found its confirmation complete. A session's thread has a small stack, and Jackson's handling of the overflow left one of its classes unusable until a restart. A trace showed one view of three compiled there. | Views are always compiled on the router's loop. The overflow itself was not reproduced. |
 
 For the first, a fixed wait of 5 s was the simpler option. It is one more guess about time, and would have delayed every true stop.
 
