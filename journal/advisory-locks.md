@@ -9,8 +9,8 @@ Flyway takes `pg_try_advisory_xact_lock` before it reads its history, and has no
 | Records in the coordinators' log | A stored format and an expiry for something that ends with its session. |
 | Leases from a majority of the coordinators, in memory | Chosen |
 
-A gateway sends all keys that it holds or wants twice a second, and at each change. One message thus takes, renews and releases, and a lost one costs only time. A coordinator leases for 12 s, and the gateway trusts 10 s from when it *sent*. Then it ends the session, and a commit checks the lease itself, for a gateway that wakes from a pause.
+A gateway sends all keys that it holds or wants twice a second, and at each change. One message thus takes, renews and releases, and a lost one costs only time. A coordinator leases for 28 s, and the gateway trusts 10 s from when it *sent*. Then it ends the session, and a commit checks the lease itself, for a gateway that wakes from a pause.
 
-A coordinator that has just started has forgotten its leases, so for 12 s it only renews. That is also why the first lock in a new cluster waits. Three gateways can split three votes, so a try repeats for 200 ms, after random pauses, before it says false.
+A coordinator that has just started has forgotten its leases, so for that time it only renews. That is also why the first lock in a new cluster waits. Three gateways can split three votes, so a try repeats for 200 ms, after random pauses, before it says false.
 
-The lock does not fence. A commit that was sent in time may land after the lease has ended. A change of the coordinators relies on the holder renewing with the new ones before a rival asks them, unless they have just started. `AdvisoryLocksTest` covers contention and a paused holder, but not that change.
+The first version leased for 12 s and did not fence, which [gave two holders](runs/tested-teams-tools.md). Now no write is sent or repeated once the 10 s are over, and the other 18 s cover the 16 s in which one that was sent may still appear. A gateway that lives keeps the key until the outcome is known, or for those 18 s. DDL is not fenced: its backfill goes on, and a rival's DDL on the same relations conflicts. A change of the coordinators relies on the holder renewing with the new ones before a rival asks them, unless they have just started. `AdvisoryLocksTest` covers contention and a paused holder, but not that change.

@@ -10,6 +10,7 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import io.tidemark.plan.state.WriteDoubt;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
@@ -398,8 +399,14 @@ public sealed interface ToCoordinator {
    */
   record ClaimLocks(long round, long sentNanos, List<Long> held, List<Long> wanted)
       implements ToCoordinator {
+    /** For how long after it has sent a claim a gateway acts on what was granted. */
+    public static final Duration TRUSTED = Duration.ofSeconds(10);
+
+    /** For how long a write of unknown outcome may still appear, with slack for clocks. */
+    public static final Duration DOUBT = WriteDoubt.DELAY.plusSeconds(2);
+
     /** For how long a coordinator keeps the keys that it has granted from other gateways. */
-    public static final Duration LEASE = Duration.ofSeconds(12);
+    public static final Duration LEASE = TRUSTED.plus(DOUBT);
   }
 
   /** A gateway's answer, for the coordinator to pass back. */

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,11 +32,10 @@ import java.util.random.RandomGenerator;
 final class AdvisoryLocks {
   private static final Duration RENEWAL = Duration.ofMillis(500);
 
-  /** The rest of a lease allows for clocks that run apart, and for ending the session. */
-  private static final long TRUSTED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() * 5 / 6;
+  private static final long TRUSTED_NANOS = ToCoordinator.ClaimLocks.TRUSTED.toNanos();
 
   /** A coordinator that has just started decides nothing for one lease's time. */
-  private static final long UNDECIDED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() * 2;
+  private static final long UNDECIDED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() + TRUSTED_NANOS;
 
   private static final int LONGEST_BACKOFF_MILLIS = 50;
 
@@ -125,9 +125,16 @@ final class AdvisoryLocks {
 
   private List<Long> keys(boolean held) {
     return claims.values().stream()
-        .filter(claim -> claim.isHeld == held && !claim.isLost())
+        .filter(claim -> claim.isHeld == held)
         .map(claim -> claim.request.key)
         .toList();
+  }
+
+  private static boolean hadNoEffect(Throwable failure) {
+    return (failure instanceof CompletionException ? failure.getCause() : failure)
+            instanceof SqlException error
+        && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN
+        && error.state() != SqlState.INTERNAL_ERROR;
   }
 
   private final class Claim implements AdvisoryLock {
@@ -141,6 +148,10 @@ final class AdvisoryLocks {
     private final Set<NodeId> refusals = new HashSet<>();
     private volatile long confirmedNanos;
     volatile boolean isHeld;
+    private boolean hasEndedSession;
+
+    /** Its session, and each of that one's changes that may still take effect. */
+    private int users = 1;
 
     Claim(Request request) {
       this.request = request;
@@ -177,8 +188,10 @@ final class AdvisoryLocks {
 
     void review() {
       if (isLost()) {
-        withdraw();
-        endSession.accept(request.pid);
+        if (!hasEndedSession) {
+          hasEndedSession = true;
+          endSession.accept(request.pid);
+        }
       } else if (!isHeld && (!refusals.isEmpty() || request.result.isDone())) {
         withdraw();
         retry(request);
@@ -197,8 +210,29 @@ final class AdvisoryLocks {
     }
 
     @Override
+    public void keepThrough(CompletableFuture<?> change) {
+      loop.execute(() -> users++);
+      var _ =
+          change.whenCompleteAsync(
+              (_, failure) -> {
+                if (failure == null || hadNoEffect(failure)) {
+                  dropUser();
+                } else {
+                  loop.schedule(ToCoordinator.ClaimLocks.DOUBT, this::dropUser);
+                }
+              },
+              loop);
+    }
+
+    @Override
     public void release() {
-      loop.execute(this::withdraw);
+      loop.execute(this::dropUser);
+    }
+
+    private void dropUser() {
+      if (--users == 0) {
+        withdraw();
+      }
     }
 
     private void withdraw() {

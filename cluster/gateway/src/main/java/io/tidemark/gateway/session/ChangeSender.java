@@ -16,12 +16,14 @@ public final class ChangeSender {
   private final Services services;
   private final Variables variables;
   private final Supplier<Actor> actor;
+  private final OwnLocks locks;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
   private boolean hasWrites;
   private boolean committedEarly;
 
-  ChangeSender(Services services, Supplier<Actor> actor, Variables variables) {
+  ChangeSender(Services services, Supplier<Actor> actor, Variables variables, OwnLocks locks) {
+    this.locks = locks;
     this.variables = variables;
     this.actor = actor;
     this.services = services;
@@ -107,6 +109,7 @@ public final class ChangeSender {
 
   /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
+    locks.requireAll();
     return track(new DdlCommit(services, actor.get(), start(false)).apply(ddl));
   }
 
@@ -147,7 +150,7 @@ public final class ChangeSender {
   /** Returns what cancels a new change. */
   private CompletableFuture<?> start(boolean withWrites) {
     hasWrites = withWrites;
-    CompletableFuture<Boolean> stop = new CompletableFuture<>();
+    CompletableFuture<Boolean> stop = locks.newCancel();
     cancel = stop;
     return stop;
   }
@@ -155,6 +158,7 @@ public final class ChangeSender {
   /** Notes any change that goes on even if its client gives up. */
   public <T extends @Nullable Object> CompletableFuture<T> track(CompletableFuture<T> change) {
     latest = change;
+    locks.keepThrough(change);
     return change;
   }
 }

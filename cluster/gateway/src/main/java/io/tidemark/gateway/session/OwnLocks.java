@@ -8,6 +8,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,12 +76,43 @@ public final class OwnLocks {
 
   /** A gateway that wakes from a pause may get here before it has ended the session. */
   void requireAll() {
-    if (!byKey.isEmpty()
-        && byKey.values().stream()
-            .filter(OwnLocks::isUsed)
-            .anyMatch(uses -> uses.lock.resultNow().orElseThrow().isLost())) {
+    if (!byKey.isEmpty() && held().stream().anyMatch(AdvisoryLock::isLost)) {
       throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the session has lost an advisory lock");
     }
+  }
+
+  /**
+   * Returns what cancels a change that begins now. It is done as soon as one of the locks is lost,
+   * so no write is sent or repeated after that.
+   */
+  CompletableFuture<Boolean> newCancel() {
+    if (byKey.isEmpty()) {
+      return new CompletableFuture<>();
+    }
+    List<AdvisoryLock> needed = held();
+    return new CompletableFuture<>() {
+      @Override
+      public boolean isDone() {
+        if (needed.stream().anyMatch(AdvisoryLock::isLost)) {
+          complete(true);
+        }
+        return super.isDone();
+      }
+    };
+  }
+
+  /** Keeps the locks from others while a change may take effect, even if the session ends. */
+  void keepThrough(CompletableFuture<?> change) {
+    if (!byKey.isEmpty()) {
+      held().forEach(lock -> lock.keepThrough(change));
+    }
+  }
+
+  private List<AdvisoryLock> held() {
+    return byKey.values().stream()
+        .filter(OwnLocks::isUsed)
+        .map(uses -> uses.lock.resultNow().orElseThrow())
+        .toList();
   }
 
   private static boolean isUsed(Uses uses) {

@@ -70,11 +70,11 @@ public final class Session implements AutoCloseable {
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
     variables = new Variables(settings);
-    changes = new ChangeSender(services, this::author, variables);
+    locks = new OwnLocks(services.cluster());
+    changes = new ChangeSender(services, this::author, variables, locks);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services, variables);
     pins = new OwnPins(services.cluster());
-    locks = new OwnLocks(services.cluster());
     texts = services.capacity().newAccount();
   }
 

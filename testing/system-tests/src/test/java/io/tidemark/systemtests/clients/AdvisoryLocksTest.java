@@ -99,21 +99,59 @@ class AdvisoryLocksTest {
   @Test
   void aPausedHolderLosesItsLockAndCommitsNothingWhileAnotherKeepsItsOwn() throws SQLException {
     PostgresTools.psql(cluster.sqlPort(0), "CREATE TABLE late (n int)");
-    try (Connection paused = cluster.connect(2);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection paused = cluster.connect(2);
+        Connection writing = cluster.connect(2);
         Connection steady = cluster.connect(0);
         Connection rival = cluster.connect(1)) {
       run(steady, "SELECT pg_advisory_lock(8)");
       run(paused, "BEGIN; SELECT pg_advisory_xact_lock(9); INSERT INTO late VALUES (1)");
+      run(writing, "SELECT pg_advisory_lock(11)");
       cluster.pause(2);
+      Future<?> loneWrite = start(threads, writing, "INSERT INTO late VALUES (2)");
       try {
-        run(rival, "SELECT pg_advisory_lock(9)");
+        run(rival, "SELECT pg_advisory_lock(9), pg_advisory_lock(11)");
         assertThat(tries(rival, 8)).isFalse();
       } finally {
         cluster.resume(2);
       }
       assertThatThrownBy(() -> run(paused, "COMMIT")).isInstanceOf(SQLException.class);
+      assertThatThrownBy(loneWrite::get).hasCauseInstanceOf(SQLException.class);
       assertThat(Rows.of(steady, "SELECT count(*) FROM late")).containsExactly("0");
     }
+  }
+
+  @Test
+  void aLockOutlastsTheCommitOfAClientThatHasGone() throws Exception {
+    PostgresTools.psql(cluster.sqlPort(0), "CREATE TABLE loaded (n int)");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection holder = cluster.connect(0);
+        Connection rival = cluster.connect(1)) {
+      run(holder, "BEGIN; SELECT pg_advisory_xact_lock(10)");
+      run(holder, "INSERT INTO loaded SELECT generate_series(1, 800000)");
+      Future<?> commit = start(threads, holder, "COMMIT");
+      eventually().until(() -> commit.isDone() || isBeingLoaded(rival));
+      holder.abort(threads);
+      run(rival, "SELECT pg_advisory_lock(10)");
+      assertThat(Rows.of(rival, "SELECT count(*) FROM loaded WHERE n > 0")).containsExactly("800000");
+    }
+  }
+
+  private static boolean isBeingLoaded(Connection sql) {
+    try {
+      run(sql, "SET LOCAL lock_timeout = 1; INSERT INTO loaded VALUES (0)");
+      return false;
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).isEqualTo("55P03");
+      return true;
+    }
+  }
+
+  private static Future<?> start(ExecutorService threads, Connection sql, String text) {
+    return threads.submit(() -> {
+      run(sql, text);
+      return true;
+    });
   }
 
   private static boolean tries(Connection sql, int key) throws SQLException {
