@@ -16,6 +16,16 @@ import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.types.Column;
 import io.tidemark.types.text.Identifiers;
 import java.util.List;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.antlr.v4.runtime.Token;
+import io.tidemark.sql.grammar.SqlParser.ColumnContext;
+import io.tidemark.sql.grammar.SqlParser.LabelContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,29 +41,91 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
 
   /** Returns a part of {@code source}, with today's names of the relations and functions in it. */
   public String of(ParserRuleContext part, String source) {
-    Set<String> common =
-        Trees.findAllRuleNodes(part, SqlParser.RULE_commonTable).stream()
-            .map(table -> ((CommonTableContext) table).name().getText())
-            .collect(Collectors.toSet());
-    boolean takesAllColumns =
-        Trees.getDescendants(part).stream()
-            .anyMatch(node ->
-                (node instanceof TargetContext target && target.expression() == null)
-                    || (node instanceof JoinContext join && join.natural != null));
+    Predicate<String> couldRead = columnsWithinReach(part);
+    List<QualifiedNameContext> names =
+        Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName).stream()
+            .map(QualifiedNameContext.class::cast)
+            .toList();
+    Map<Integer, Edit> edits = new TreeMap<>();
+    Set<String> aliased = new HashSet<>();
+    for (QualifiedNameContext written : names) {
+      inputOf(written)
+          .filter(_ -> !isCommonTable(written))
+          .flatMap(input -> replacement(written, input, couldRead))
+          .ifPresent(edit -> {
+            edits.put(edit.first.getStartIndex(), edit);
+            aliased.add(Names.parts(written).getLast());
+          });
+    }
+    for (QualifiedNameContext written : names) {
+      tableAfterSchema(written)
+          .filter(table -> aliased.contains(table.getText()))
+          .ifPresent(table ->
+              edits.put(
+                  written.getStart().getStartIndex(),
+                  new Edit(written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
+    }
     StringBuilder text = new StringBuilder();
     int done = part.getStart().getStartIndex();
-    for (ParseTree node : Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName)) {
-      QualifiedNameContext written = (QualifiedNameContext) node;
-      Optional<String> now =
-          inputOf(written)
-              .filter(_ -> !common.contains(written.getText()))
-              .flatMap(input -> replacement(written, input, takesAllColumns));
-      if (now.isPresent()) {
-        text.append(source, done, written.getStart().getStartIndex()).append(now.get());
-        done = written.getStop().getStopIndex() + 1;
-      }
+    for (Edit edit : edits.values()) {
+      text.append(source, done, edit.first.getStartIndex()).append(edit.text);
+      done = edit.last.getStopIndex() + 1;
     }
     return text.append(source, done, part.getStop().getStopIndex() + 1).toString();
+  }
+
+  private record Edit(Token first, Token last, String text) {
+    Edit(ParserRuleContext old, String text) {
+      this(old.getStart(), old.getStop(), text);
+    }
+  }
+
+  /** Returns a test for the names of the columns that a text would read if a relation had them. */
+  private static Predicate<String> columnsWithinReach(ParserRuleContext part) {
+    Set<String> named = new HashSet<>();
+    for (ParseTree node : Trees.getDescendants(part)) {
+      if ((node instanceof TargetContext target && target.expression() == null)
+          || (node instanceof JoinContext join && join.natural != null)
+          || node instanceof WholeRowContext
+          || node instanceof TableTermContext) {
+        return _ -> true;
+      }
+      if (node instanceof NameContext) {
+        named.add(node.getText());
+      }
+    }
+    return named::contains;
+  }
+
+  /** A WITH query hides a relation in the WITH queries after it, and in the query that has them. */
+  private static boolean isCommonTable(QualifiedNameContext written) {
+    if (!written.label().isEmpty() || written.getParent() instanceof FunctionNameContext) {
+      return false;
+    }
+    for (ParserRuleContext inner = written; inner.getParent() != null; inner = inner.getParent()) {
+      if (inner.getParent() instanceof QueryContext query) {
+        for (CommonTableContext table : query.commonTable()) {
+          if (table.equals(inner) && query.recursive == null) {
+            break;
+          }
+          if (table.name().getText().equals(written.getText())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns the table in {@code schema.table.column}, which an alias would hide. */
+  private static Optional<LabelContext> tableAfterSchema(QualifiedNameContext written) {
+    int index =
+        switch (written.getParent()) {
+          case ColumnContext _ -> written.label().size() - 2;
+          case TargetContext _, WholeRowContext _ -> written.label().size() - 1;
+          default -> -1;
+        };
+    return index < 0 ? Optional.empty() : Optional.of(written.label(index));
   }
 
   private Optional<Definition.Input> inputOf(QualifiedNameContext written) {
@@ -77,8 +149,8 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
   }
 
   /** Returns what must stand in place of a name, if that would not mean the same. */
-  private Optional<String> replacement(
-      QualifiedNameContext written, Definition.Input input, boolean takesAllColumns) {
+  private Optional<Edit> replacement(
+      QualifiedNameContext written, Definition.Input input, Predicate<String> couldRead) {
     Relation relation = catalog.find(input.relation()).orElse(null);
     if (relation == null || relation.qualifiedName().schema().equals(QualifiedName.PG_CATALOG)) {
       return Optional.empty();
@@ -93,11 +165,15 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
     List<String> present = relation.columns().stream().map(Column::name).toList();
     List<String> seen =
         input.columns().stream().map(Column::name).filter(present::contains).toList();
-    if (takesAllColumns
-        && written.getParent() instanceof NamedTableContext
-        && !seen.equals(present)) {
+    if (present.stream().anyMatch(name -> seen.indexOf(name) != present.indexOf(name) && couldRead.test(name))) {
       String list = seen.stream().map(Identifiers::quoted).collect(Collectors.joining(", "));
-      return Optional.of("(SELECT %s FROM %s)%s".formatted(list, full(now), alias));
+      String asSeen = "SELECT %s FROM %s".formatted(list, full(now));
+      if (written.getParent() instanceof TableTermContext term) {
+        return Optional.of(new Edit(term, asSeen));
+      }
+      if (written.getParent() instanceof NamedTableContext table) {
+        return Optional.of(new Edit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
+      }
     }
     boolean meansTheSame =
         Names.meanings(written, path).stream()
@@ -111,7 +187,7 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
             .anyMatch(now::equals);
     return meansTheSame
         ? Optional.empty()
-        : Optional.of(full(now) + (now.name().equals(own) ? "" : alias));
+        : Optional.of(new Edit(written, full(now) + (now.name().equals(own) ? "" : alias)));
   }
 
   /** Returns whether a name is the whole first argument of {@code tumble} or {@code hop}. */

@@ -36,3 +36,12 @@ GRANT SELECT ON totals TO ann;
 INSERT INTO items (id, name, price, tags, doc, seen) VALUES
   (1, 'a', 2, '{x,NULL}', '{"a": 1}', '2026-01-01 00:00+02'), (2, E'b\tc\\', 20, NULL, NULL, NULL);
 INSERT INTO "Odd Name" VALUES (1, 'größe', 2);
+CREATE TABLE seen (x int);
+INSERT INTO seen VALUES (1);
+CREATE VIEW correlated AS SELECT name FROM items WHERE EXISTS (SELECT FROM seen WHERE x = id);
+CREATE VIEW whole AS TABLE seen UNION ALL SELECT 5;
+CREATE VIEW shadowed AS WITH seen AS (SELECT x + 1 AS x FROM seen), next AS (TABLE seen) SELECT x FROM next;
+CREATE VIEW beside AS SELECT x FROM seen UNION ALL (WITH seen AS (SELECT 3 AS x) SELECT x FROM seen);
+CREATE VIEW spelt_out AS SELECT shop.seen.x AS y, shop.seen.* FROM shop.seen;
+ALTER TABLE seen ADD COLUMN id int DEFAULT 1;
+ALTER TABLE seen RENAME TO noticed;
