@@ -16,6 +16,16 @@
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
+{# Seeds ask this too. A refresh takes all views over a relation along, so each of those can forbid it. #}
+{% macro should_full_refresh() %}
+  {% if not flags.FULL_REFRESH or config.get('full_refresh') is false %}{{ return(false) }}{% endif %}
+  {% set kept = adapter.kept_models_over(model.unique_id, graph.nodes) %}
+  {% if kept %}
+    {{ log(model.name ~ " gets no full refresh, since these have full_refresh: false: " ~ kept | join(", "), info=true) }}
+  {% endif %}
+  {{ return(not kept) }}
+{% endmacro %}
+
 {# No query can follow DDL in its transaction, so hooks get one of their own. #}
 {% macro tidemark_hooks(hooks) %}
   {% call statement('begin') %} SELECT {% endcall %}

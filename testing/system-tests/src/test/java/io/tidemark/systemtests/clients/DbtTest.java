@@ -80,6 +80,14 @@ class DbtTest {
       awaitTotals(sent.get());
       assertThat(psql("SELECT state FROM tidemark.sinks")).isEqualTo("running");
 
+      write(
+          "models/kept.sql",
+          "{{ config(full_refresh=false) }} SELECT count(*) FROM {{ ref('seller_revenue') }}, {{ ref('fees') }}");
+      assertThat(dbt("build", "--full-refresh", "--select", "seller_revenue", "fees").output())
+          .contains("seller_revenue gets no full refresh", "fees gets no full refresh", "would lose events");
+      awaitTotals(sent.get());
+      Files.delete(project.resolve("models/kept.sql"));
+
       dbt("build", "--full-refresh", "--select", "seller_revenue+").checkedOutput();
       awaitTotals(sent.get() - expired);
       dbt("docs", "generate", "--no-compile").checkedOutput();
