@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
-import io.tidemark.gateway.copy.CopyReader;
+import io.tidemark.gateway.copy.CopyInput;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
@@ -15,6 +15,8 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
+import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,8 @@ final class CopyTarget {
           Map.of("format", "csv", "header", "true"),
           Map.of("format", "csv", "escape", "\\", "null", "N", "delimiter", ";"));
 
+  private static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
+
   private CopyTarget() {}
 
   static void check(byte[] input) {
@@ -45,8 +49,19 @@ final class CopyTarget {
             .limit(1 + choice % 2)
             .map(name -> new Column(name, SqlType.TEXT))
             .toList();
+    check(dialect, columns, Arrays.copyOfRange(input, 1, input.length));
+  }
+
+  /** The first byte names the first column's type. The signature is put in front of the rest. */
+  static void checkBinary(byte[] input) {
+    check(
+        Map.of("format", "binary"),
+        List.of(new Column("first", ValueTarget.typeOf(input)), new Column("second", SqlType.TEXT)),
+        Bytes.concat(SIGNATURE, Arrays.copyOfRange(input, 1, input.length)));
+  }
+
+  private static void check(Map<String, String> dialect, List<Column> columns, byte[] data) {
     CopyOptions options = CopyOptions.of(dialect);
-    byte[] data = Arrays.copyOfRange(input, 1, input.length);
     ByteBuf written = Unpooled.buffer();
     var rows = read(options, columns, data, data.length, written);
     Target.expectEqual(
@@ -59,7 +74,8 @@ final class CopyTarget {
         "written and read", rows, read(options, columns, again, again.length, Unpooled.buffer()));
     // PostgreSQL takes a byte-order mark for data, and a blank first line for the header.
     String text = Target.text(data, 0);
-    if (!text.startsWith("\uFEFF")
+    if (columns.getFirst().type().equals(SqlType.TEXT)
+        && !text.startsWith("\uFEFF")
         && !(dialect.containsValue("true") && text.lines().limit(1).allMatch(String::isBlank))) {
       Postgres.copy(columns.size(), dialect, data)
           .ifPresent(theirs -> Target.expectEqual("PostgreSQL", theirs, rows.get()));
@@ -76,9 +92,8 @@ final class CopyTarget {
       writer.writeHeader(written);
     }
     List<List<@Nullable String>> rows = new ArrayList<>();
-    CopyReader reader =
-        new CopyReader(
-            options,
+    CopyInput reader =
+        options.reader(
             new CopiedRows(
                 table,
                 IntStream.range(0, columns.size()).boxed().toList(),
@@ -94,6 +109,9 @@ final class CopyTarget {
         reader.read(Arrays.copyOfRange(data, at, at + chunkBytes));
       }
       reader.finish();
+      if (writer.isBinary()) {
+        writer.writeTrailer(written);
+      }
       return Optional.of(rows);
     } catch (SqlException refusal) {
       Target.expectEqual("the error names a line", true, refusal.getMessage().contains(", line "));

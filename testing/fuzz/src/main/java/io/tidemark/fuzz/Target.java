@@ -21,6 +21,7 @@ public enum Target {
   JSON,
   AVRO,
   COPY,
+  BINARY_COPY,
   LOGIN,
   SESSION;
 
@@ -36,6 +37,7 @@ public enum Target {
       case JSON -> JsonTarget.check(input);
       case AVRO -> AvroTarget.check(input);
       case COPY -> CopyTarget.check(input);
+      case BINARY_COPY -> CopyTarget.checkBinary(input);
       case LOGIN -> WireTarget.checkLogin(input);
       case SESSION -> WireTarget.checkSession(input);
     }

@@ -107,7 +107,7 @@ final class ValueTarget {
         + Timestamps.microsOfDay(interval.micros());
   }
 
-  private static SqlType typeOf(byte[] input) {
+  static SqlType typeOf(byte[] input) {
     return TYPES.get(Math.floorMod(input[0] - 'a', TYPES.size()));
   }
 
