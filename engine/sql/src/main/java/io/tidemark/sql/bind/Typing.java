@@ -191,7 +191,7 @@ public final class Typing {
         : 0;
   }
 
-  private static SqlType withoutModifiers(SqlType type) {
+  public static SqlType withoutModifiers(SqlType type) {
     if (CatalogType.occursIn(type)) {
       return type;
     }

@@ -14,6 +14,7 @@ import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.TypeBinder;
+import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.CopyContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableAsContext;
@@ -86,6 +87,8 @@ public final class StatementBinder {
                 type.getText().matches("(pg_catalog\\.)?oid")
                     ? CatalogType.OID.type()
                     : TypeBinder.bind(type))
+            // PostgreSQL ignores the lengths and precisions of parameters.
+            .map(type -> type.isPadded() ? SqlType.TRIMMED : Typing.withoutModifiers(type))
             .toList();
     BoundStatement inner =
         bind(ScriptParser.parse(sql).getFirst(), sql, catalog, new Parameters(declared), outlook);
