@@ -35,7 +35,8 @@ final class AdvisoryLocks {
   private static final long TRUSTED_NANOS = ToCoordinator.ClaimLocks.TRUSTED.toNanos();
 
   /** A coordinator that has just started decides nothing for one lease's time. */
-  private static final long UNDECIDED_NANOS = ToCoordinator.ClaimLocks.LEASE.toNanos() + TRUSTED_NANOS;
+  private static final long UNDECIDED_NANOS =
+      ToCoordinator.ClaimLocks.LEASE.toNanos() + TRUSTED_NANOS;
 
   private static final int LONGEST_BACKOFF_MILLIS = 50;
 

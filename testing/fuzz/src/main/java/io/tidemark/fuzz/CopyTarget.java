@@ -1,11 +1,12 @@
 package io.tidemark.fuzz;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.gateway.copy.CopiedRows;
-import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyInput;
+import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
@@ -14,9 +15,8 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
-import java.util.ArrayList;
-import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,8 @@ final class CopyTarget {
           Map.of("format", "csv", "header", "true"),
           Map.of("format", "csv", "escape", "\\", "null", "N", "delimiter", ";"));
 
-  private static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
+  private static final byte[] SIGNATURE =
+      "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
 
   private CopyTarget() {}
 

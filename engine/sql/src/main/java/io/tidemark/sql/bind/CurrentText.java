@@ -5,31 +5,31 @@ import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser;
+import io.tidemark.sql.grammar.SqlParser.ColumnContext;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
 import io.tidemark.sql.grammar.SqlParser.JoinContext;
+import io.tidemark.sql.grammar.SqlParser.LabelContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.TableTermContext;
 import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import io.tidemark.types.Column;
 import io.tidemark.types.text.Identifiers;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import org.antlr.v4.runtime.Token;
-import io.tidemark.sql.grammar.SqlParser.ColumnContext;
-import io.tidemark.sql.grammar.SqlParser.LabelContext;
-import io.tidemark.sql.grammar.SqlParser.NameContext;
-import io.tidemark.sql.grammar.SqlParser.QueryContext;
-import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -63,7 +63,8 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
           .ifPresent(table ->
               edits.put(
                   written.getStart().getStartIndex(),
-                  new Edit(written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
+                  new Edit(
+                      written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
     }
     StringBuilder text = new StringBuilder();
     int done = part.getStart().getStartIndex();
@@ -165,14 +166,16 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
     List<String> present = relation.columns().stream().map(Column::name).toList();
     List<String> seen =
         input.columns().stream().map(Column::name).filter(present::contains).toList();
-    if (present.stream().anyMatch(name -> seen.indexOf(name) != present.indexOf(name) && couldRead.test(name))) {
+    if (present.stream()
+        .anyMatch(name -> seen.indexOf(name) != present.indexOf(name) && couldRead.test(name))) {
       String list = seen.stream().map(Identifiers::quoted).collect(Collectors.joining(", "));
       String asSeen = "SELECT %s FROM %s".formatted(list, full(now));
       if (written.getParent() instanceof TableTermContext term) {
         return Optional.of(new Edit(term, asSeen));
       }
       if (written.getParent() instanceof NamedTableContext table) {
-        return Optional.of(new Edit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
+        return Optional.of(
+            new Edit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
       }
     }
     boolean meansTheSame =

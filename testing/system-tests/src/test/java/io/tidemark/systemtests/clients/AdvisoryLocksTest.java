@@ -133,7 +133,8 @@ class AdvisoryLocksTest {
       eventually().until(() -> commit.isDone() || isBeingLoaded(rival));
       holder.abort(threads);
       run(rival, "SELECT pg_advisory_lock(10)");
-      assertThat(Rows.of(rival, "SELECT count(*) FROM loaded WHERE n > 0")).containsExactly("800000");
+      assertThat(Rows.of(rival, "SELECT count(*) FROM loaded WHERE n > 0"))
+          .containsExactly("800000");
     }
   }
 

@@ -84,7 +84,10 @@ class DbtTest {
           "models/kept.sql",
           "{{ config(full_refresh=false) }} SELECT count(*) FROM {{ ref('seller_revenue') }}, {{ ref('fees') }}");
       assertThat(dbt("build", "--full-refresh", "--select", "seller_revenue", "fees").output())
-          .contains("seller_revenue gets no full refresh", "fees gets no full refresh", "would lose events");
+          .contains(
+              "seller_revenue gets no full refresh",
+              "fees gets no full refresh",
+              "would lose events");
       awaitTotals(sent.get());
       Files.delete(project.resolve("models/kept.sql"));
 
