@@ -29,6 +29,8 @@ The median machine read under 10 ms. Those that lost 0.7 of their two cores read
 
 We also tried to end a term as soon as the machine was quiet and the median lane was over 40% busy, since two of 64 large workers had stayed idle through a backlog for nothing. That swung: a machine is quiet because it was relieved. There were 20 reliefs in 100 s, four of them of one machine.
 
+Where more machines were starved than may be relieved, a far worse one first took the place of the mildest. That swung for the same reason, every 2 s. A machine now gives its place up only after 20 quiet seconds. Run 4 still had 69 reliefs in eleven minutes.
+
 A shard whose three replicas all lie on relieved machines keeps its leader. A new leader of the coordinators starts with no machine relieved.
 
 ## What was changed with it

@@ -1,6 +1,6 @@
 # H43: many small workers leave the tables stale
 
-**Found by** the runs with [a thousand workers](../a-thousand-workers.md), whose page has an epoch's timeline. It is not fixed, and no further fix was tried.
+**Found by** the runs with [a thousand workers](../a-thousand-workers.md), whose page has an epoch's timeline. It is not fixed. [Later runs](../runs/many-machines.md) have what was tried, and what is left.
 
 **Test.** `faults/many-small-workers-trail.py` has small workers on three CPUs of one machine. Each figure is the worst age in one run.
 
