@@ -128,8 +128,8 @@ is_newer_than_jars() {
 # The JVM caches only classes from jars.
 use_class_cache() {
   # ZGC cannot use a cache that was made for compressed pointers.
-  local name=classes
-  [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc
+  local name=classes mib=$((ZGC_MIB - 1))
+  [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc mib=$ZGC_MIB
   # A checkout that was built at another version still has that version's jar.
   local server='' jar
   for jar in "$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar; do
@@ -148,7 +148,8 @@ use_class_cache() {
     CLASSPATH=$jars
     new_cache=$cache
   elif [[ -w ${cache%/*} ]]; then
-    options+=("-Dtidemark.missingCache=$cache")
+    # A node without --memory uses ZGC, however small its budget turns out.
+    options+=("-Dtidemark.missingCache=$cache" "-Dtidemark.missingCacheFor=$((mib * MIB))")
   fi
 }
 

@@ -23,6 +23,9 @@ public final class ClassCache {
   /** The launcher names the file here if it is missing and could be written. */
   private static final String MISSING = "tidemark.missingCache";
 
+  /** A size of node for which {@code prepare} makes that file. */
+  private static final String MISSING_FOR = "tidemark.missingCacheFor";
+
   /** Until then the node's own compilers need all spare CPU time. */
   private static final Duration FIRST_PAUSE = Duration.ofSeconds(30);
 
@@ -52,7 +55,8 @@ public final class ClassCache {
 
   /** The nodes of a machine share the file, so those that come later find it made. */
   private static void makeInTurn(Path lock, long nodeBytes) {
-    ProcessBuilder prepare = command(nodeBytes).redirectOutput(ProcessBuilder.Redirect.DISCARD);
+    long sizeBytes = Long.getLong(MISSING_FOR, nodeBytes);
+    ProcessBuilder prepare = command(sizeBytes).redirectOutput(ProcessBuilder.Redirect.DISCARD);
     prepare.command().addAll(0, List.of("nice", "-n", "19"));
     try {
       Thread.sleep(FIRST_PAUSE);
@@ -65,7 +69,7 @@ public final class ClassCache {
         if (prepare.start().waitFor() != 0) {
           LOG.info(
               "The next start will be slower, unless you run: tidemark prepare --memory={}",
-              nodeBytes);
+              sizeBytes);
         }
       }
     } catch (IOException | InterruptedException e) {
