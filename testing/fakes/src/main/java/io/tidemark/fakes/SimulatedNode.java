@@ -1,11 +1,14 @@
 package io.tidemark.fakes;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +29,7 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
+  private final Map<String, Duration> otherWork = new HashMap<>();
   private Predicate<String> slowLoops = name -> false;
   private Duration slowTaskDelay = USUAL_TASK_DELAY;
   private long wallClockOffsetMillis = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
@@ -144,6 +148,11 @@ public final class SimulatedNode {
     slowTaskDelay = USUAL_TASK_DELAY;
   }
 
+  /** Has a loop do other work for so much longer before its next task. */
+  public void occupyLoop(String name, Duration time) {
+    otherWork.merge(name, time, Duration::plus);
+  }
+
   /** Has the node find this store under every URL, as if it lacked a mount. Null ends that. */
   public void useOwnStore(@Nullable SimulatedObjectStore store) {
     ownStore = store;
@@ -165,6 +174,10 @@ public final class SimulatedNode {
 
   long maxTaskDelayNanos(String loopName) {
     return (slowLoops.test(loopName) ? slowTaskDelay : USUAL_TASK_DELAY).toNanos();
+  }
+
+  long takeOtherWorkNanos(String loopName) {
+    return requireNonNullElse(otherWork.remove(loopName), Duration.ZERO).toNanos();
   }
 
   long wallMillis() {

@@ -85,7 +85,9 @@ final class SimulatedProcess implements Platform, Clock {
 
   @Override
   public Loop newLoop(String name) {
-    return new SimulatedLoop(this, () -> random.nextLong(node.maxTaskDelayNanos(name) + 1));
+    return new SimulatedLoop(
+        this,
+        () -> node.takeOtherWorkNanos(name) + random.nextLong(node.maxTaskDelayNanos(name) + 1));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.simulation.SimulatedCluster.Shape;
@@ -104,6 +105,29 @@ class SteeringTest {
         process -> three.simulation.spend(ofNanos(process.equals(slow) ? 300_000 : 60_000)));
     sendFor(30);
     assertThat(lagsMillis.getLast()).isLessThan(2000);
+  }
+
+  @Test
+  void aWorkerThatIsBusyWithTheOthersRowsStillReadsItsOwnPartitions() {
+    start(0.05);
+    resumeAfter(40);
+    SimulatedNode slow = three.node(2);
+    log.decodeBy(_ -> {
+      three.simulation.spend(ofNanos(10_000));
+      slow.occupyLoop("lane-0", ofNanos(4000));
+      slow.occupyLoop("lane-1", ofNanos(4000));
+    });
+    long start = offset("min");
+    while (offset("avg") < (start + sent / PARTITIONS) / 2) {
+      three.simulation.runFor(TICK);
+    }
+
+    assertThat(offset("min") - start).isGreaterThan((offset("avg") - start) * 45 / 100);
+  }
+
+  private long offset(String aggregate) {
+    String sql = "SELECT %s(next_offset)::bigint FROM tidemark.source_offsets WHERE source = 's'";
+    return Long.parseLong(three.query(sql.formatted(aggregate)).getFirst());
   }
 
   private void resumeAfter(int seconds) {

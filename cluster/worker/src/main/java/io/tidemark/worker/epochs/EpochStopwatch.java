@@ -54,6 +54,11 @@ final class EpochStopwatch {
     readingByLane[lane] += clock.nanos() - sinceNanos;
   }
 
+  /** Tells a lane for how long it has read so far. */
+  long readingNanos(int lane) {
+    return readingByLane[lane];
+  }
+
   /** See {@link #laneHasRead}. */
   void laneHasRun(int lane, long sinceNanos) {
     stagesByLane[lane] += clock.nanos() - sinceNanos;

@@ -156,9 +156,23 @@ final class SourcePump {
   }
 
   private void passBarriers() {
-    while (!barriers.isEmpty() && !pollTowardsEnds()) {
+    while (!barriers.isEmpty() && !pollTowardsEnds() && !pollOwedShare()) {
       barriers.remove().run();
     }
+  }
+
+  /**
+   * Polls if the lane has not read for half of the time by which the epoch is longer than usual,
+   * and returns whether it has to go on. A slow worker would otherwise spend a backlog's epochs on
+   * the rows that the others read, and its own partitions would stand still.
+   */
+  private boolean pollOwedShare() {
+    WorkerEpoch epoch = open;
+    return epoch != null
+        && readingTime == null
+        && 2 * epoch.stopwatch.readingNanos(index)
+            < epochLength.minus(epoch.duties.timings().epoch()).toNanos()
+        && poll();
   }
 
   /** Polls if the open epoch has ends to reach, and returns whether it has to go on after that. */
