@@ -381,7 +381,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             sinks.addTo(
                 epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
             floor,
-            gateways.holds(history, epoch.epoch()),
+            gateways.holds(
+ history, epoch.epoch(), membershipManager.departures()::hasAnnouncedStop),
             written));
     if (proposed.generation() != epoch.stamp().generation()) {
       LOG.info(

@@ -127,6 +127,20 @@ class HeldEpochsTest {
     assertThat(await(other.query("SELECT * FROM tidemark.pins", latest))).isEmpty();
   }
 
+  @Test
+  void aNodeThatRestartsInOrderHoldsNoEpochMeanwhile() {
+    write(20);
+    var _ = await(reader.latest()).hold();
+    cluster.stop(gateway);
+    simulation.await("the stop", Duration.ofSeconds(10), () -> !gateway.isRunning());
+
+    simulation.runFor(Duration.ofMillis(1200));
+    write(5);
+
+    Snapshot latest = await(other.latest());
+    assertThat(await(other.query("SELECT * FROM tidemark.pins", latest))).isEmpty();
+  }
+
   private void removeGateway() {
     CompletableFuture<?> removal =
         other.cluster().administer(NodeVerb.REMOVE_NODES.name(), List.of(gateway.id()));
