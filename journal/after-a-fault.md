@@ -1,0 +1,72 @@
+# Where the seconds after a fault go
+
+## The problem
+
+When the leading coordinator's node flapped or stuttered, freshness had a p99 of 5 to 19 s. The other nodes were 80 to 97% busy and took in little, and [nobody had traced why](coming-back.md#on-five-nodes).
+
+## The simulation does not show it
+
+Five simulated nodes were made 70% busy with decoding, and the leader flapped. The election took 0.4 s and the wait for the old leader's worker 0.65 s. The lag peaked at 1.6 s, and the lanes read all the time.
+**We had guessed that the steering takes a fault's wait for the events' price, or that moving partitions leave epochs empty. Neither was a large cause.** Simulated stages, pins and transfers cost nothing, and those were.
+
+A first try had 140 µs events, so that one poll took 0.3 s. There the new leader's first budget of 100,000 events led to three rollbacks and a lag of 15 s. That was not looked into.
+
+## A real cluster, epoch by epoch
+
+Four nodes of one CPU and 2.5 GB took 1.1 million events and 1,200 queries a second, into four views over 1.5 million keys. Brokers, clients and at times other programs shared their CPUs,
+so freshness varied widely, and all runs are single. The leader printed each epoch's budget and each worker's events and times. The leader was stopped for 2 to 4 s in every 6 to 8:
+
+| Seconds | What happened |
+| --- | --- |
+| 0 to 0.5 | The election |
+| to 1.15 | The new leader waited for the old one's worker, in case it was only late |
+| to 2.1 | The placement, the first barrier and the first commit, in cold code |
+| to 3.8 | Five small epochs took in two thirds of what arrived. Compilers had 20 to 37% of each CPU, and lanes 11 to 13%. |
+| to 6.2 | More was taken in than arrived, but **the new leader's worker read 16,000 to 200,000 events in an epoch, and the others up to 400,000.** Its partitions took the p99 to 4.7 s. |
+| to 8.2 | It caught up. |
+| 1 to 3 s after each later stop | **Lanes took twice their usual CPU time,** small epochs took 0.8 to 1.7 s to commit, and the lag rose to 3.4 s. A kill did the same. |
+
+## A slow lane never got to read
+
+Barriers come by time, and in a backlog one may wait behind another. A slow lane spent an epoch on the rows that the others had read, found the next barrier waiting, and read for 15 ms.
+The less it read, the sooner the others could send it more.
+
+| Option | Verdict |
+| --- | --- |
+| End every backlog's epochs on cuts | A partition that moves then stops all others. |
+| Lower the worker's weight | That happens already, but takes seconds, and leaves it the deltas to apply. |
+| Read the whole budget past the barrier | Not built. It would change every healthy lane under a lasting overload. |
+| **A lane with events waiting reads for half of the time by which the epoch is longer than usual** | Chosen, in `SourcePump`. Epochs of the usual length are as before. |
+
+These are the events of the worker that read least, as a share of the mean, over the long epochs with a lag above 1.5 s. The last two rows took turns on one cluster.
+
+| | Before | After | Freshness p99 before and after, s |
+| --- | --- | --- | --- |
+| The leader flaps | 0.65 | 0.92 | 4.7, 2.7 |
+| It stutters hard | 0.41 | 0.85 | 5.1, 2.5 |
+| A busy loop shares one node's CPU, and the source pauses for 2 s | 0.28 | 0.74 | 3.4, 3.4 |
+| The same on a far busier machine | 0.35 | 0.50 | 11.4, 7.1 |
+
+The figures after rest on only one to five epochs each, since the lag was soon lower. The stutter's gain is mostly chance: before, the stutterer was named after 3.7 s and not 1.4, probably since the new leader was short of CPU time and so gave it longer.
+In the simulation, the slow worker's partitions went 57% as far as the mean, against 37%. The main job was not timed.
+
+## A silent gateway pins its last epochs
+
+A profile of the lanes after a kill had 61 of 97 samples in `GarbageCollector` in the second second, and 35 of 82 in the third. In the 75 s before a scan that just preceded the kill, it had none.
+A gateway that falls silent may have begun a transaction that it has not reported, so its lease holds every epoch that it could have read: 23 in one test, until it is back or for 12 minutes.
+Under load the undo log is soon too long, and [each replica then copies all rows that change, or is written whole](archives.md). All do so at once, just when the others have a node's work to take over.
+
+LEASE
+
+| Option | Verdict |
+| --- | --- |
+| **A node whose last word was that it stops holds nothing** | Built. It spares a rolling restart the cost. |
+| Take a refused connection as proof of death | A firewall refuses too, and a gateway that is cut off is promised its epochs. It would do nothing for a node that flaps. |
+| Let the undo log grow while memory is spare | Not built. It would spare short stops, but changes what every scan costs. |
+| Have the confirmation of an epoch say that it will be held | Not built, and the way on. A majority of the coordinators would then know all holds, at no further round trip. Short queries would have to start again after a stop. |
+
+**So a kill or a stop still has this cost.**
+
+## A node that returns
+
+It was started 10 s after its kill, and began to load 8 s later. It was in service after 17 s, and had its first weight after 32 s. Compilers took 30 to 45% of its CPU meanwhile, and its gateway 17%.
