@@ -56,8 +56,6 @@ A profile of the lanes after a kill had 61 of 97 samples in `GarbageCollector` i
 A gateway that falls silent may have begun a transaction that it has not reported, so its lease holds every epoch that it could have read: 23 in one test, until it is back or for 12 minutes.
 Under load the undo log is soon too long, and [each replica then copies all rows that change, or is written whole](archives.md). All do so at once, just when the others have a node's work to take over.
 
-LEASE
-
 | Option | Verdict |
 | --- | --- |
 | **A node whose last word was that it stops holds nothing** | Built. It spares a rolling restart the cost. |

@@ -382,7 +382,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                 epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
             floor,
             gateways.holds(
- history, epoch.epoch(), membershipManager.departures()::hasAnnouncedStop),
+                history, epoch.epoch(), membershipManager.departures()::hasAnnouncedStop),
             written));
     if (proposed.generation() != epoch.stamp().generation()) {
       LOG.info(
