@@ -43,4 +43,19 @@ A new label needs one only if the stream uses it before the moment at which the 
 - Savepoints, prepared transactions, transactions that spill, origins, logical messages, `REINDEX CONCURRENTLY`, `CLUSTER`, LATIN1, and a database's own `DateStyle` and `bytea_output`.
 - 270 changes of key a second in savepoints, each leaving a large value out: readers stayed within about 0.1 s.
 - A pause inside a large transaction, with queries, a new index, view and sink, a replacement, `INSERT … SELECT`, and Kafka sinks of plain and mixed views. No sink got a half, nor during a `TRUNCATE`.
+- Transfers with seven large transactions, three moments of `UNLOGGED` and four truncations, while each of three nodes was killed in turn. All 367 reads of tables, an index,
+  a join and pins, half of them on a serving node, had the right total, and none was refused.
+- A view that joins two such tables with a Kafka source, through three large transactions: 487 right reads, and none refused.
+- A restore of a continuous backup beside its running original. Each followed PostgreSQL through a slot of its own.
+- A stop in the middle of a new snapshot or of a second copy kept the last right rows, and dropping the table at fault let the others go on.
+- The slot followed writes to another database while the cluster had no clients.
 - The password is in no log, `SHOW CREATE`, `tidemark.sources` or audit row.
+
+## Left as it is
+
+- A view that is replaced while its source is paused inside a large transaction gives `57P03` until the source goes on, although the old version could be read.
+- `snapshot = 'again'` on a restored copy that still lacks its password waits until it is cancelled. `tidemark.sources` names the cause.
+- Only the log says why a second copy waits. `tidemark.relations` shows the tables as behind.
+- A value of 30 MB stops the source on nodes of 1 GiB, with an error that says so.
+
+Not tried: speed, subscriptions on a serving node, TLS, synchronous replication, PostgreSQL above 15, a full disk, and a restore of a single copy from inside a large transaction.

@@ -20,6 +20,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the tables that are being added or are in doubt, while the stream goes on for the others.
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * stream's thread.
  */
 final class NewTables implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NewTables.class);
+
   /** Beyond this the stream waits for the copy. */
   private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
@@ -86,6 +90,12 @@ final class NewTables implements AutoCloseable {
   private Outcome copy(Relation.SourceTable table, long oid, SlotState state)
       throws SQLException, InterruptedException {
     boolean isNew = !state.tables().containsKey(table.id());
+    if (!isNew) {
+      LOG.info(
+          "Source {} copies table {} again, since DDL may have hidden changes. That first waits for PostgreSQL's open transactions",
+          source.name,
+          table.name());
+    }
     try (Connection exporter = crew.keep(source.replicate(Slot.holderName(source.slot, millis)));
         Connection lead = crew.keep(source.connect())) {
       Slot slot = new Slot(lead, source.slot).ofCopies();

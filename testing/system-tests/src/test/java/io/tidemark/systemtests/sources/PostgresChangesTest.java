@@ -9,6 +9,7 @@ import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -118,6 +119,24 @@ class PostgresChangesTest {
           .until(
               () -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
     }
+  }
+
+  @Test
+  void aValueThatHasNoFormInUtf8StopsTheSource() throws SQLException {
+    rig.upstream("CREATE DATABASE western ENCODING WIN1252 TEMPLATE template0");
+    String url = server.jdbcUrl().replace("/postgres?", "/western?");
+    try (Connection western = DriverManager.getConnection(url)) {
+      PostgresRig.run(
+          western,
+          "CREATE TABLE t (name text PRIMARY KEY); GRANT SELECT ON t TO PUBLIC",
+          "CREATE PUBLICATION \"For us\" FOR TABLE t; INSERT INTO t VALUES ('€')");
+      rig.run(
+          rig.createSource("shop", "").replace("'shop'", "'western'"),
+          "CREATE TABLE t FROM SOURCE shop (REFERENCE t)");
+      PostgresRig.run(western, "INSERT INTO t VALUES (convert_from('\\x81', 'WIN1252'))");
+    }
+    assertThat(rig.awaitStop()).contains("has no equivalent", "snapshot = 'again'");
+    assertThat(rig.rows("TABLE t")).containsExactly("€");
   }
 
   @Test
