@@ -5,17 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.systemtests.SharedCluster;
-import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.PostgresServer;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,30 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What PostgreSQL's stream does not show stops a source, or has a table copied again. */
 @SharedCluster
 @Timeout(180)
-class PostgresChangesTest {
-  private static PostgresServer server;
-  private PostgresRig rig;
-
-  @BeforeAll
-  static void start() throws IOException {
-    server = PostgresServer.start(PostgresRig.SETTINGS);
-  }
-
-  @AfterAll
-  static void stop() {
-    server.close();
-  }
-
-  @BeforeEach
-  void prepare(LocalCluster cluster) throws SQLException {
-    rig = new PostgresRig(server, cluster);
-  }
-
-  @AfterEach
-  void clear() throws SQLException {
-    rig.close();
-  }
-
+class PostgresChangesTest extends PostgresFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -6,18 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.systemtests.SharedCluster;
-import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.PostgresServer;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,30 +22,7 @@ import org.postgresql.copy.CopyOut;
 /** The tables of a PostgreSQL source, and the views over them, equal PostgreSQL's. */
 @SharedCluster
 @Timeout(180)
-class PostgresSourceTest {
-  private static PostgresServer server;
-  private PostgresRig rig;
-
-  @BeforeAll
-  static void start() throws IOException {
-    server = PostgresServer.start(PostgresRig.SETTINGS);
-  }
-
-  @AfterAll
-  static void stop() {
-    server.close();
-  }
-
-  @BeforeEach
-  void prepare(LocalCluster cluster) throws SQLException {
-    rig = new PostgresRig(server, cluster);
-  }
-
-  @AfterEach
-  void clear() throws SQLException {
-    rig.close();
-  }
-
+class PostgresSourceTest extends PostgresFixture {
   @Test
   void noReadIsRefusedOrSeesHalfATransferWhileTablesAreAdded() throws SQLException {
     try (Transfers transfers = new Transfers(rig)) {
