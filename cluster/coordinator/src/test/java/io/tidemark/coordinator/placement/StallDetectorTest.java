@@ -6,7 +6,6 @@ import io.tidemark.coordinator.placement.StallDetector.Verdict;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.protocol.WorkerGroups;
-import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -23,19 +22,7 @@ class StallDetectorTest {
   private static final long STEP_NANOS = Duration.ofMillis(50).toNanos();
 
   private long nanos;
-  private final StallDetector stalls =
-      new StallDetector(
-          new Clock() {
-            @Override
-            public long nanos() {
-              return nanos;
-            }
-
-            @Override
-            public long wallMillis() {
-              return 0;
-            }
-          });
+  private final StallDetector stalls = new StallDetector(new CountedClock(() -> nanos));
 
   private record Outcome(long afterMillis, Verdict verdict) {}
 

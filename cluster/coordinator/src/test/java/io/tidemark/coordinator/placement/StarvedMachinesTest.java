@@ -2,7 +2,6 @@ package io.tidemark.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -16,19 +15,7 @@ class StarvedMachinesTest {
 
   private final Map<String, List<Long>> stops = new TreeMap<>();
   private long nanos;
-  private final StarvedMachines starved =
-      new StarvedMachines(
-          new Clock() {
-            @Override
-            public long nanos() {
-              return nanos;
-            }
-
-            @Override
-            public long wallMillis() {
-              return 0;
-            }
-          });
+  private final StarvedMachines starved = new StarvedMachines(new CountedClock(() -> nanos));
 
   StarvedMachinesTest() {
     stopAll(0);
