@@ -88,6 +88,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [A lasting trace of epochs](tracing-epochs.md) | Workers report when they ended each step, and a table shows the median and the last. |
 | [Rankings without lockstep](rankings-without-lockstep.md) | The shared threshold changes only in some epochs, and each shard seals after its own last stage. |
 | [Shorter routes](shorter-routes.md) | Only readers end stage 0, and epochs of larger clusters are longer. |
+| [What a small node spends](sixteen-small-nodes.md) | A generated codec and paced fetches. Remote reads and compiler options gained nothing. |
 | [Sixteen nodes of one core](runs/sixteen-nodes.md) | Where their extra cores go, and the questions that are left for many machines. |
 
 ## Storage
