@@ -14,7 +14,7 @@ A model that had not written them tested cursors, `RETURNING`, `CREATE TABLE AS`
 | `PREPARE p (numeric(4, 1))` rounded its argument | PostgreSQL ignores modifiers there. | A case |
 | A dump loses a definition's time zone | A constant written in Tokyo was nine hours later in the copy. | Open, as R141. The binder would have to say which tokens it has read as instants, and PostgreSQL has no zone for a materialized view. |
 
-A longer lease alone would not have ended the first find, since a repeated write gets a new deadline. The price of the fix is that a dead gateway's locks, and the first locks of a cluster, take 28 s instead of 12.
+With the fix, the same load through pauses of 15, 33 and 33 s wrote 19,036 rows and none twice. A longer lease alone would not have ended the first find, since a repeated write gets a new deadline. The price of the fix is that a dead gateway's locks, and the first locks of a cluster, take 28 s instead of 12.
 
 Small differences that stay: `EXECUTE` reads a number as written, so `1.6` is no integer and `007` stays that as text. It follows a change of `*`, where PostgreSQL gives `0A000`. `CREATE TABLE AS … WITH NO DATA` has the tag `CREATE TABLE`.
 
@@ -22,10 +22,16 @@ Small differences that stay: `EXECUTE` reads a number as written, so `1.6` is no
 
 - Some 240 queries with `(a, b) [NOT] IN` or a subquery in an outer join's `ON`, with NULLs and empty inputs, gave PostgreSQL's rows or `0A000`.
 - 8,701 keys that had duplicates in random materialized views, of up to three levels of unions, grouping sets, joins of all kinds and `DISTINCT ON`, were all refused.
+- After 150 random transactions, the topics of sinks over `FULL JOIN`, `ASOF`, `CUBE` and a tagged union equalled their views, NULL keys included. A source that reads such a topic back rejects the NULL keys.
+- dbt was killed while it replaced a view over 6,000,000 events. The old totals stayed, and the next run waited for the replacement and ended with the right new ones.
 - Through four pauses and a kill, `UPDATE`, upserts and `DELETE` with `RETURNING` returned 1,091 rows, each once and each committed. A cursor `WITH HOLD` gave its 300,000 rows, half of which were deleted meanwhile.
 - One team's user got no row of another's through views, functions, `PREPARE`, cursors, `RETURNING`, errors or any system table. After a `REVOKE`, open cursors, prepared statements, pins, subscriptions and `SUBSCRIBE … AFTER` gave `42501`, also through the user's own views. No subscriber saw a row that was committed together with the `REVOKE`.
 - As in PostgreSQL, everybody can read comments. And a new grant on a table opens it at an earlier pin, with rows that have been deleted since.
 
+## A quicker `wait_for_offset`
+
+A trial had the gateway ask the leader for a round of the source's monitor at once, at most every 50 ms, and for the epoch after it. On one node of a busy machine, old and new took three turns of 15 calls. The medians for an event that was already visible were 126 to 136 ms and 61 to 66 ms, and for a new event 148 to 158 ms and 116 to 136 ms. It is not in the product yet: its message changes the schedule of every simulation that waits for an offset, and only two of those were run.
+
 ## Not tried
 
-Cuts of the network, a change of the set of coordinators, serving nodes, backups, upgrades, small nodes and full disks.
+Sinks over `HOP`, cuts of the network, a change of the set of coordinators, serving nodes, backups, upgrades, small nodes and full disks.
