@@ -126,8 +126,10 @@ class SteeringTest {
   }
 
   private long offset(String aggregate) {
-    String sql = "SELECT %s(next_offset)::bigint FROM tidemark.source_offsets WHERE source = 's'";
-    return Long.parseLong(three.query(sql.formatted(aggregate)).getFirst());
+    String sql =
+        "SELECT %s(next_offset)::bigint FROM tidemark.source_offsets WHERE source = 's'"
+            .formatted(aggregate);
+    return Long.parseLong(three.query(sql).getFirst());
   }
 
   private void resumeAfter(int seconds) {
