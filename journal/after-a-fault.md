@@ -7,7 +7,7 @@ When the leading coordinator's node flapped or stuttered, freshness had a p99 of
 ## The simulation does not show it
 
 Five simulated nodes were made 70% busy with decoding, and the leader flapped. The election took 0.4 s and the wait for the old leader's worker 0.65 s. The lag peaked at 1.6 s, and the lanes read all the time.
-**We had guessed that the steering takes a fault's wait for the events' price, or that moving partitions leave epochs empty. Neither was a large cause.** Simulated stages, pins and transfers cost nothing, and those were.
+**We had guessed that the steering takes a fault's wait for the events' price, or that moving partitions leave epochs empty. Neither was a large cause.** The causes lay in stages, pins and cold code, which cost nothing there.
 
 A first try had 140 µs events, so that one poll took 0.3 s. There the new leader's first budget of 100,000 events led to three rollbacks and a lag of 15 s. That was not looked into.
 
@@ -56,9 +56,19 @@ A profile of the lanes after a kill had 61 of 97 samples in `GarbageCollector` i
 A gateway that falls silent may have begun a transaction that it has not reported, so its lease holds every epoch that it could have read: 23 in one test, until it is back or for 12 minutes.
 Under load the undo log is soon too long, and [each replica then copies all rows that change, or is written whole](archives.md). All do so at once, just when the others have a node's work to take over.
 
+To price that, a trial build could drop a silent gateway's holds. A worker was stopped for 6 s, six times in turns on one cluster, beside other load. These are the three others' CPU seconds over about 6 s.
+
+| | With the lease | Without |
+| --- | --- | --- |
+| Lanes, for each million events | 1.23, 0.54, 0.71 | 0.43, 0.31, 0.48 |
+| Writing segments | 0.62, 0.92, 1.14 | 0.16, 0.10, 0.28 |
+| The slowest commit, s | 1.4, 0.7, 1.2 | 0.7, 0.3, 0.2 |
+
+Freshness did not tell them apart, with a p99 of 5.3, 2.4 and 2.8 s against 2.4 and 4.1, since builds ran on the same CPUs.
+
 | Option | Verdict |
 | --- | --- |
-| **A node whose last word was that it stops holds nothing** | Built. It spares a rolling restart the cost. |
+| **A node whose last word was that it stops holds nothing** | Built. It should spare a rolling restart the cost, which only the simulation has checked. |
 | Take a refused connection as proof of death | A firewall refuses too, and a gateway that is cut off is promised its epochs. It would do nothing for a node that flaps. |
 | Let the undo log grow while memory is spare | Not built. It would spare short stops, but changes what every scan costs. |
 | Have the confirmation of an epoch say that it will be held | Not built, and the way on. A majority of the coordinators would then know all holds, at no further round trip. Short queries would have to start again after a stop. |
