@@ -64,7 +64,7 @@ To price that, a trial build could drop a silent gateway's holds. A worker was s
 | Writing segments | 0.62, 0.92, 1.14 | 0.16, 0.10, 0.28 |
 | The slowest commit, s | 1.4, 0.7, 1.2 | 0.7, 0.3, 0.2 |
 
-Freshness did not tell them apart, with a p99 of 5.3, 2.4 and 2.8 s against 2.4 and 4.1, since builds ran on the same CPUs.
+Freshness did not tell them apart, with a p99 of 5.3, 2.4 and 2.8 s against 2.4, 4.1 and 1.3, since builds ran on the same CPUs.
 
 | Option | Verdict |
 | --- | --- |
