@@ -59,7 +59,7 @@ class LogLengthTest extends StoreStory {
     run(100, this::rotateChunks);
     run(CHUNK_EPOCHS, this::dropOldChunks);
     run(70, _ -> {});
-    assertThat(node.store.usage().segmentBytes()).isLessThan(SHARDS * CHUNK.length());
+    assertThat(node.store.usage().segmentBytes()).isLessThan((long) SHARDS * CHUNK.length());
   }
 
   private void rotateChunks(Shard shard) {
