@@ -60,6 +60,18 @@ Three simulated workers read two sources that a view ties, through three exchang
 
 Bounds of 750 and 1,000 ms in place of the 500 were no better. At 80% the pacing can come and go for up to 20 s before it ends, with a lag of up to 2.2 s.
 
+## At the full load
+
+One run of each had both changes, on 32 AMD EPYC CPUs that ran nothing else. The old code was not run beside them. **Both missed.**
+
+- **`bench fraud` on 12 cores** had right answers and three copies, and wrote 445 MB a second. But its cold start took 0.4 to 1.2 million events a second for 40 s, with all cores busy, and left a lag of 32 s.
+  It then took 3.0 million a second and was never fresh. The earlier run had no such start, and why this one did is not known. So it does not show whether the lag from second 80 is gone.
+- **The peak day of 400 s on 16 cores** trailed by up to 14 s before its first fault, and by 82 s at second 250. The killed node had not caught up by then. The rolling restart failed, and the run was ended before its checks were over.
+
+**When cores idle, the epochs wait for the disk.** In the day's samples with the disk at least 90% busy, the last fsync ended 0.5 to 1.1 s after the last delta was applied, and mostly 7 to 12 cores were busy. With the disk under 40% that took 2 to 70 ms, and 15 cores were busy.
+The busy disk took only 360 to 560 MB a second, and at other times up to 880, so the host probably limits it. The budget of events did not shrink for those waits. Three nodes and the backup share this disk, and each node was left out for it at least once, with rollbacks.
+The model above, which found no gain in smoothing, never had such a disk.
+
 ## What is left
 
 - **Each entry into pacing has two or three empty epochs,** since the free ones before them have read past the latest cut. That adds about half a second.
