@@ -85,6 +85,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 | [Leaving out a machine that half works](leaving-out.md) | Standstills, late fsyncs and late pings are judged against the median. Work never counts. |
 | [Coming back quickly](coming-back.md) | Where the seconds of a restart go. A node makes its own cache of classes. |
+| [Where the seconds after a fault go](after-a-fault.md) | A slow lane gets time to read. A silent gateway's lease is the largest cost that is left. |
 | [A lasting trace of epochs](tracing-epochs.md) | Workers report when they ended each step, and a table shows the median and the last. |
 | [Rankings without lockstep](rankings-without-lockstep.md) | The shared threshold changes only in some epochs, and each shard seals after its own last stage. |
 | [Shorter routes](shorter-routes.md) | Only readers end stage 0, and epochs of larger clusters are longer. |
@@ -104,6 +105,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Huge pages for the heap](huge-pages.md) | ZGC's heap gets huge pages, and scans read packed fields directly. The work for each shard has no large part, and the aims for CPU time stay missed. |
 | [A heap that follows the load](heap-limit.md) | ZGC's soft limit is what is in use and some seconds of garbage. |
 | [A longer log](a-longer-log.md) | Checkpoints come a third as often, for more disk. What else was tried on the main job's CPU time. |
+| [Bytes written, and lag with idle lanes](bytes-and-idle-lanes.md) | Rows that soon expire cause no rewrites, and the pacing by cuts ends. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
 | [Headroom](headroom.md) | A file holds the room for one round of checkpoints, so that a full disk can still free space. |
@@ -263,7 +265,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 
 | Page | What was decided |
 | --- | --- |
-| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md), [teams](runs/tested-teams.md), [their tools](runs/tested-teams-tools.md) and [PostgreSQL](runs/tested-postgres.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
+| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md), [teams](runs/tested-teams.md), [their tools](runs/tested-teams-tools.md), [PostgreSQL](runs/tested-postgres.md), [files](runs/tested-files.md), [indexes before moves](runs/tested-indexes-before-moves.md), [views beside large writes](runs/tested-prior-views.md) and [the changes for speed and scale](runs/tested-speed-and-scale.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
 | [Tests that failed by chance](runs/tests-that-failed-by-chance.md) | One was a needless stop of a source. What makes the tests cheaper, and what does not. |
 | [The strictness of changed tests](runs/strictness-of-changed-tests.md) | Which tests and sentences of the manual had become weaker, and were restored. |
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |

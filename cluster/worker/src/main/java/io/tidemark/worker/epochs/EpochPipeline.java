@@ -343,7 +343,8 @@ public final class EpochPipeline {
             firstStage,
             epoch.unsealed,
             parcels,
-            epoch.stage == 1 ? writesFor(epoch) : null);
+            epoch.stage == 1 ? writesFor(epoch) : null,
+ epochs.getLast().plan);
     epoch.run = run;
     epoch.unsealed = run.shardsLeftOpen();
     if (epoch.stage == 1) {

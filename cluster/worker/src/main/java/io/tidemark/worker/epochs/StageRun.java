@@ -4,6 +4,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.ViewWork;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
@@ -40,6 +41,10 @@ final class StageRun {
   private final List<Map<Integer, List<byte[]>>> parcels;
 
   private final WriteSequencer.@Nullable Turn writes;
+
+  /** Writes go by its word on the disks, since the epoch's own may be much older than they are. */
+  private final EpochPlan newestPlan;
+
   private final Dataflow.EpochContext epochContext;
   private final AtomicInteger next = new AtomicInteger();
 
@@ -59,7 +64,8 @@ final class StageRun {
       int firstStage,
       int[] shards,
       List<Map<Integer, List<byte[]>>> parcels,
-      WriteSequencer.@Nullable Turn writes) {
+      WriteSequencer.@Nullable Turn writes,
+ EpochPlan newestPlan) {
     this.context = context;
     this.epoch = epoch;
     this.firstStage = firstStage;
@@ -69,6 +75,7 @@ final class StageRun {
     this.shards = shards;
     this.parcels = parcels;
     this.writes = writes;
+    this.newestPlan = newestPlan;
     this.epochContext =
         new Dataflow.EpochContext(
             epoch.stamp().epoch(),
@@ -155,10 +162,10 @@ final class StageRun {
             new WriteRoom(
                 epoch.program.plan().scheduler(),
                 context.store().memoryBudgetBytes(),
-                epoch.plan.eventBudget() == 0,
-                epoch.plan.freeDiskShare(),
-                Math.min(epoch.plan.freeDiskBytes(), context.store().freeDiskBytes()),
-                epoch.plan.isReserveLow() || context.store().isReserveLow(),
+                newestPlan.eventBudget() == 0,
+                newestPlan.freeDiskShare(),
+                Math.min(newestPlan.freeDiskBytes(), context.store().freeDiskBytes()),
+                newestPlan.isReserveLow() || context.store().isReserveLow(),
                 context.store()::usage,
                 dataflow::pendingBytes),
             dataflow,
