@@ -344,7 +344,7 @@ public final class EpochPipeline {
             epoch.unsealed,
             parcels,
             epoch.stage == 1 ? writesFor(epoch) : null,
- epochs.getLast().plan);
+            epochs.getLast().plan);
     epoch.run = run;
     epoch.unsealed = run.shardsLeftOpen();
     if (epoch.stage == 1) {

@@ -65,7 +65,7 @@ final class StageRun {
       int[] shards,
       List<Map<Integer, List<byte[]>>> parcels,
       WriteSequencer.@Nullable Turn writes,
- EpochPlan newestPlan) {
+      EpochPlan newestPlan) {
     this.context = context;
     this.epoch = epoch;
     this.firstStage = firstStage;
