@@ -8,7 +8,7 @@ A commit that had passed all tests failed two of them in its next run, and three
 | `BackupFolderTest` | The backup syncs the folders above its own. The test's model of a power cut then listed the system's temporary folder, and another program's file went meanwhile. | The model follows only its own folder. |
 | `ConsoleTest`, a paused sink's age | The age rose only if the pause came before the sink's first send. | The test gives the sink a change to owe. |
 | `ReplaceTest`, the deepest plans | **A defect.** A new view was compiled by whichever thread found its confirmation complete. A session's thread has a small stack, and Jackson's handling of the overflow left one of its classes unusable until a restart. A trace showed one view of three compiled there. | Views are always compiled on the router's loop. The overflow itself was not reproduced. |
-| `ClusterSimulationTest`, seed 6 with groups, once other changes had reordered it | **A defect.** Lost packets held an epoch open for 4.8 s. Its plan said that a disk was full, so 19 writes were refused, although most came after it had room again. | Writes go by the newest plan that the worker has. If that one is late too, the same can happen. |
+| `ClusterSimulationTest`, seed 6 with groups, once other changes had reordered it | **A defect.** Lost packets held an epoch open for 4.8 s. Its plan said that a disk was full, so 19 writes were refused, although most came after it had room again. | Writes go by the newest plan that the worker has. If that one is late too, the same can happen. The first fix still took a budget of 0 for a full disk, which the last plan before a stop has too, and 42 seeds failed. |
 
 For the first, a fixed wait of 5 s was the simpler option. It is one more guess about time, and would have delayed every true stop.
 

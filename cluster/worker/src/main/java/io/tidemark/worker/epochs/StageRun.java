@@ -162,7 +162,7 @@ final class StageRun {
             new WriteRoom(
                 epoch.program.plan().scheduler(),
                 context.store().memoryBudgetBytes(),
-                newestPlan.eventBudget() == 0,
+                newestPlan.freeDiskShare() == 0,
                 newestPlan.freeDiskShare(),
                 Math.min(newestPlan.freeDiskBytes(), context.store().freeDiskBytes()),
                 newestPlan.isReserveLow() || context.store().isReserveLow(),
