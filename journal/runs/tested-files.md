@@ -36,3 +36,16 @@ By reading: after `ADD COLUMN`, new files were still judged by the former column
 ## Not tried
 
 A full disk, pins, sinks, 200,000 files, a year beside a real topic, and the archive's faster backfill beyond its benchmark.
+
+## Speed
+
+These ran 201836bd6 on 32 AMD EPYC CPUs that ran nothing else, and all answers were right. Each backfill of 30 million rows ran once.
+
+| Seconds | Kafka | Archive | Files |
+| --- | --- | --- | --- |
+| 3 nodes | 2.19 | 2.47 | 1.26 |
+| 6 nodes | 1.69 | 1.81 | 1.05 |
+
+Both goals are missed: the archive is to be as fast as Kafka, and files twice as fast. Twice the workers gave 1.2 to 1.4 times the rate, but the runs may be too short to tell.
+
+In three pairs of 50 s, archiving added 20% to the main job's CPU time, and its queries' p99 rose from 7.2-10.6 ms to 10.7-14.3. That is too short to show that the archive keeps up.
