@@ -26,7 +26,8 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
     return services
         .sourceChecks()
         .apply(ddl, before, after)
-        .thenComposeAsync(checked -> services.cluster().execute(signed(checked), cancel), services.background())
+        .thenComposeAsync(
+            checked -> services.cluster().execute(signed(checked), cancel), services.background())
         .thenCompose(_ -> releaseSlots(before));
   }
 
@@ -47,8 +48,12 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
             services.background())
-        .thenComposeAsync(checked ->
-            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout), services.background())
+        .thenComposeAsync(
+            checked ->
+                services
+                    .cluster()
+                    .commit(checked, ids -> request(writes, ids), cancel, lockTimeout),
+            services.background())
         .thenCompose(_ -> releaseSlots(pending.start()));
   }
 
