@@ -39,7 +39,7 @@ A full disk, pins, sinks, 200,000 files, a year beside a real topic, and the arc
 
 ## Speed
 
-These ran 201836bd6 on 32 AMD EPYC CPUs that ran nothing else, and all answers were right. Each backfill of 30 million rows ran once.
+These ran 201836bd6 on 32 AMD EPYC CPUs that ran nothing else, and all answers were right. Each size ran once, and the figures are medians of three warm backfills of 30 million rows.
 
 | Seconds | Kafka | Archive | Files |
 | --- | --- | --- | --- |
