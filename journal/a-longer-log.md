@@ -2,7 +2,7 @@
 
 **Problem.** The main job was to take 0.8 of release 0.5.0's CPU time, and to meet its limits on five cores. [Its profile](runs/where-the-time-goes.md) is flat, so that takes several changes of a few percent each.
 
-**Today** it takes about 0.95, and five cores are too few. **Both aims are missed.** Most of the gain comes from checkpoints that are a third as frequent, which costs disk. The lanes and the gateways are three quarters of the job, and take as much as before.
+**Today** it took 0.95 in one series and 1.01 in another, and five cores are too few. **Both aims are missed.** Most of the gain comes from checkpoints that are a third as frequent, which costs disk. The lanes and the gateways are three quarters of the job, and take as much as before.
 
 ## At the full load
 
@@ -31,6 +31,20 @@ Release 0.5.0 and ed6e105a8 ran in turn under the latter's benchmark, on a virtu
 The first run waited 384 s in all for its host's CPUs, and was still in a backlog, so it compares with nothing. The others waited for at most 3.3 s. The new runs' mean is 0.95 of that of 0.5.0's other two, which differ by 7% themselves. It is 2.2 times [the limit](runs/where-the-time-goes.md#beside-the-limit) of 0.92.
 
 The light load and the dashboards were not run on that machine.
+
+## A second series
+
+The same command ran 8b28f299a in turn with 0.5.0. All answers were right, all shards had three copies, and no query was refused or missed.
+
+| | 0.5.0 | New | 0.5.0 | New | 0.5.0 | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU seconds per million events | 2.53 | 2.37 | 2.14 | 2.04 | 2.12 | 2.17 |
+| Freshness p99, ms | 283 | 280 | 254 | 197 | 261 | 237 |
+| Queries' p99, ms | 9.4 | **11.8** | 6.2 | 5.8 | 8.8 | 6.6 |
+| Fresh after, s | 22 | 9 | 6 | 6 | 7 | 8 |
+| The machine waited for its host, s | 3.7 | 0.6 | 0.3 | 0.3 | 0.4 | 0.7 |
+
+The ratio of the medians is 1.01, and that of the means 0.97. So the whole job shows no gain beyond the noise. It wrote 183 MB a second against 250, and took 13.0 GiB of memory against 14.4. Its disks held 10.7 GiB against 5.9, and grew by 2 GiB in the 20 s that were measured.
 
 ## Each change by itself
 
