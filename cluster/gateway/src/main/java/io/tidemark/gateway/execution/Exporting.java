@@ -4,42 +4,30 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.gateway.session.SourceChecks;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.source.FileCopies;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
-import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** COPY TO a URL: a cursor's rows, which go to files and not to the client. */
-final class Exporting implements Execution {
+final class Exporting extends FileCopy {
   private final Cursor cursor;
   private final FileCopies.Output output;
-  private final FileSteps steps;
+  private final Capacity.Account memory;
   private CompletableFuture<?> step = ClientFutures.NOW;
   private boolean hasAllRows;
   private @Nullable SqlException failure;
-  private long count;
 
   Exporting(Session session, Planning planning, Statement.CopyOut copy, Vector[] parameters) {
-    SourceChecks connectors = session.services().sourceChecks();
-    Capacity.Account memory = session.services().capacity().newAccount();
-    List<Column> columns = copy.query().columns();
-    FileCopies.Output opened = connectors.files().write(copy.options(), columns, memory::set);
-    output = opened;
-    steps =
-        new FileSteps(
-            connectors.executor(),
-            () -> {
-              opened.close();
-              memory.clear();
-            });
+    super(session.services().sourceChecks().executor());
+    memory = session.services().capacity().newAccount();
+    FileCopies files = session.services().sourceChecks().files();
+    output = files.write(copy.options(), copy.query().columns(), memory::set);
     // The store may take long over its first answer.
     planning.holdEpoch();
     cursor = Reads.open(session, planning, parameters);
@@ -58,7 +46,7 @@ final class Exporting implements Execution {
     } catch (SqlException e) {
       // A client that tries again must find the prefix empty.
       failure = e;
-      step = steps.close();
+      step = closeFiles();
       return new Step.Wait(step);
     }
   }
@@ -66,28 +54,29 @@ final class Exporting implements Execution {
   private Step advance() {
     switch (cursor.next()) {
       case Step.Rows(Batch rows) -> {
-        count += rows.size();
-        step = steps.run(() -> output.add(rows));
+        count(rows);
+        step = run(() -> output.add(rows));
       }
       case Step.Wait wait -> {
         return wait;
       }
       case Step.Done _ -> {
         hasAllRows = true;
-        step = steps.run(output::finish);
+        step = run(output::finish);
       }
     }
     return new Step.Wait(step);
   }
 
   @Override
-  public String tag(long rowsSent) {
-    return "COPY " + count;
+  void releaseFiles() {
+    output.close();
+    memory.clear();
   }
 
   @Override
   public void close() {
-    var _ = steps.close();
+    super.close();
     cursor.close();
   }
 }

@@ -11,20 +11,18 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** COPY FROM a URL. The next rows are decoded while the last are inserted. */
-final class Importing implements Execution {
+final class Importing extends FileCopy {
   private final FileCopies.Input input;
-  private final FileSteps steps;
   private final Relation.Table table;
   private final Transaction writes;
   private CompletableFuture<@Nullable Batch> next;
-  private long count;
 
   Importing(FileCopies.Input input, Executor executor, Relation.Table table, Transaction writes) {
+    super(executor);
     this.input = input;
     this.table = table;
     this.writes = writes;
-    steps = new FileSteps(executor, input::close);
-    next = steps.start(input::next);
+    next = start(input::next);
   }
 
   @Override
@@ -38,19 +36,14 @@ final class Importing implements Execution {
     if (rows == null) {
       return Step.DONE;
     }
-    next = steps.start(input::next);
+    next = start(input::next);
     writes.insert(table, rows);
-    count += rows.size();
+    count(rows);
     return new Step.Wait(next);
   }
 
   @Override
-  public String tag(long rowsSent) {
-    return "COPY " + count;
-  }
-
-  @Override
-  public void close() {
-    var _ = steps.close();
+  void releaseFiles() {
+    input.close();
   }
 }

@@ -7,9 +7,11 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The Parquet files under a URL. Its calls block, and throw {@link ObjectStoreFailure}s. */
 record FileFolder(FilePlace place, ObjectStore store) {
@@ -22,8 +24,19 @@ record FileFolder(FilePlace place, ObjectStore store) {
 
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[_.]");
 
-  /** Returns the files in the order of their names, but for those that writers mean to hide. */
-  List<ObjectStore.Version> list() {
+  /**
+   * What lies under the URL.
+   *
+   * @param files in the order of their names, but for those that writers mean to hide
+   */
+  record Listing(List<ObjectStore.Version> files, JobMarks marks) {}
+
+  static boolean isHidden(String name, FilePlace place) {
+    return HIDDEN.matcher(name.substring(place.name().length())).find();
+  }
+
+  Listing list() {
+    JobMarks marks = new JobMarks(place);
     List<ObjectStore.Version> files = new ArrayList<>();
     store.walk(
         place.name(),
@@ -33,13 +46,34 @@ record FileFolder(FilePlace place, ObjectStore store) {
             throw ObjectStoreFailure.loss(
                 "%s belongs to a table of Delta Lake, Hudi or Iceberg, whose files also hold deleted rows; export the table as plain Parquet"
                     .formatted(place.urlOf(object.name())));
-          } else if (FilePlace.isParquet(object.name()) && !HIDDEN.matcher(path).find()) {
+          } else if (FilePlace.isParquet(object.name()) && !isHidden(object.name(), place)) {
             files.add(object);
             checkCount(files.size());
           }
+          // A URL that names one file asks for just that.
+          if (!path.isEmpty()) {
+            marks.add(object.name());
+          }
         });
     files.sort(Comparator.comparing(ObjectStore.Version::name));
-    return files;
+    return new Listing(files, marks);
+  }
+
+  /** Returns the files, unless there is none or some job's are not all there. */
+  List<ObjectStore.Version> listWhole() {
+    Listing listing = list();
+    JobMarks.Gaps gaps = listing.marks.gaps(_ -> false);
+    Stream.concat(
+            Stream.of(gaps.ofExports()), listing.files.stream().map(file -> gaps.of(file.name())))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(gap -> {
+          throw gap;
+        });
+    if (listing.files.isEmpty()) {
+      throw ObjectStoreFailure.loss("there is no .parquet file at " + place);
+    }
+    return listing.files;
   }
 
   /** Returns whether there is no object at all, of any name. */

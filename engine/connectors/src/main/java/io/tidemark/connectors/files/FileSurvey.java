@@ -1,5 +1,6 @@
 package io.tidemark.connectors.files;
 
+import com.google.common.collect.Streams;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.FileList;
@@ -70,7 +71,8 @@ final class FileSurvey {
   Result look(
       FileLog log, long[] offsets, boolean isCounted, boolean retries, BooleanSupplier isOver) {
     Map<String, ObjectStore.Version> present = new LinkedHashMap<>();
-    folder.list().stream()
+    FileFolder.Listing listing = folder.list();
+    listing.files().stream()
         .filter(object -> !source.skips(object.name()))
         .forEach(object -> present.put(object.name(), object));
     BitSet unread = log.unreadAt(offsets);
@@ -95,7 +97,10 @@ final class FileSurvey {
 
     SortedSet<ObjectStore.Version> fresh =
         new TreeSet<>(Comparator.comparing(ObjectStore.Version::name));
-    fresh.addAll(present.values());
+    Set<String> listed = new HashSet<>();
+    files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
+    JobMarks.Gaps gaps = listing.marks().gaps(name -> source.skips(name) || listed.contains(name));
+    present.values().stream().filter(object -> gaps.of(object.name()) == null).forEach(fresh::add);
     Set<ObjectStore.Version> wanted = new HashSet<>(fresh);
     wanted.addAll(rewritten.values());
     opened.keySet().retainAll(isCounted && !isProving ? Set.of() : wanted);
@@ -118,7 +123,13 @@ final class FileSurvey {
     append(followMoves(found, gone, files, refused), files);
     return new Result(
         files.equals(log.files) ? null : new FileLog(files, source.partitions()).pack(),
-        fresh.stream().map(refused::get).filter(Objects::nonNull).findFirst().orElse(null));
+        Streams.concat(
+                Stream.of(gaps.ofExports()),
+                present.keySet().stream().map(gaps::of),
+                fresh.stream().map(refused::get))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
   }
 
   /**

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes rows to one file, or to a prefix: numbered files, and last an empty one that says they are
- * complete. Each is made in memory, and appears whole.
+ * Writes rows to one file, or to a prefix: numbered files, then the {@linkplain JobMarks mark} that
+ * counts them, and the one that other readers wait for. Each is made in memory, and appears whole.
  */
 final class ParquetExport implements FileCopies.Output {
   private static final String SUCCESS = "_SUCCESS";
@@ -102,6 +102,7 @@ final class ParquetExport implements FileCopies.Output {
       endFile();
     }
     if (!isOneFile()) {
+      create(JobMarks.nameOfCount(written.size()), new byte[0]);
       create(SUCCESS, new byte[0]);
     }
     written.clear();
@@ -138,7 +139,7 @@ final class ParquetExport implements FileCopies.Output {
 
   private void endFile() {
     create(
-        isOneFile() ? folder.place().name() : "part-%05d.parquet".formatted(written.size()),
+        isOneFile() ? folder.place().name() : JobMarks.nameOfPart(written.size()),
         requireNonNull(file).finish(Map.of()));
     file = null;
   }

@@ -12,7 +12,6 @@ import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.source.FileCopies;
 import io.tidemark.runtime.ObjectStore;
-import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -83,10 +82,7 @@ final class ParquetImport implements FileCopies.Input {
   /** Goes on to a group that has rows left, and returns false if there is none. */
   private boolean advance() {
     if (objects == null) {
-      objects = new ArrayDeque<>(folder.list());
-      if (objects.isEmpty()) {
-        throw ObjectStoreFailure.loss("there is no .parquet file at " + folder.place());
-      }
+      objects = new ArrayDeque<>(folder.listWhole());
     }
     while (rows == null || !rows.hasNext()) {
       if (rows != null) {

@@ -88,7 +88,7 @@ class ParquetFilesTest {
     FileFolder folder = new FileFolder(FilePlace.of("test", FILE), store);
     FileColumns file =
         new FileColumns(
-            folder.open(folder.list().getFirst(), _ -> {}),
+            folder.open(folder.listWhole().getFirst(), _ -> {}),
             new RowShape(COLUMNS, NULLS, ValueParser.DEFAULT));
     for (int first : new int[] {0, 1, 4096, 19_999, 20_000, 20_001, 44_999}) {
       AtomicLong held = new AtomicLong();
@@ -113,7 +113,7 @@ class ParquetFilesTest {
   void aColumnIsFetchedOnlyIfItIsWantedOrCouldRejectARow() {
     var _ = write(45_000);
     FileFolder folder = new FileFolder(FilePlace.of("test", FILE), store);
-    ParquetInput input = folder.open(folder.list().getFirst(), _ -> {});
+    ParquetInput input = folder.open(folder.listWhole().getFirst(), _ -> {});
 
     // The footer shows that all ids fit an integer, and that some are too large for a smallint.
     assertThat(fetches(input, new Column("id", SqlType.INTEGER), true)).isZero();

@@ -113,7 +113,7 @@ class FilesTest {
     duckDb(
         "COPY (SELECT range AS \"Id\", date '2026-03-01' + (range %% 2)::int AS day, ['a/b c', NULL][range %% 2 + 1] AS shop, MAP {7: [range]} AS m, INTERVAL '14 months 3 days 1.5 seconds' AS i FROM range(4)) TO '%s' (FORMAT parquet, PARTITION_BY (day, shop))"
             .formatted(folder));
-    for (String hidden : List.of("_temporary/0.parquet", ".0.parquet", "notes.txt")) {
+    for (String hidden : List.of("_hidden/0.parquet", ".0.parquet", "notes.txt")) {
       Files.createDirectories(folder.resolve(hidden).getParent());
       Files.writeString(folder.resolve(hidden), "no Parquet");
     }
@@ -447,7 +447,7 @@ class FilesTest {
     assertThat(folder).isEmptyDirectory();
     run(sql, export.formatted("id * 0.25"));
 
-    assertThat(folder.toFile().list()).contains("_SUCCESS", "part-00001.parquet");
+    assertThat(folder.toFile().list()).contains("_SUCCESS", "part-00001.tidemark.parquet");
     assertThat(
             duckDb(
                 "SELECT count(DISTINCT note) || ' ' || sum(price) FROM '%s/*.parquet'"
@@ -458,6 +458,42 @@ class FilesTest {
     run(sql, "COPY prices FROM 'file://%s' WITH (FORMAT parquet)".formatted(folder));
     assertThat(run(sql, "SELECT count(kind) || ' ' || sum(price) FROM prices"))
         .isEqualTo("400000 19999950000.00");
+  }
+
+  @Test
+  void anExportThatIsNotWholeIsNeitherLoadedNorCounted() throws Exception {
+    Path lake = dir.resolve("exports");
+    String export =
+        "COPY (SELECT id FROM generate_series(%d, %d) id) TO 'file://%s/' (FORMAT parquet)";
+    String load = "COPY exported FROM 'file://%s' (FORMAT parquet)".formatted(lake);
+    run(sql, export.formatted(0, 9, lake.resolve("a")));
+    run(sql, export.formatted(10, 19, lake.resolve("b")));
+    run(sql, "CREATE TABLE exported (id bigint)");
+    run(sql, source("exports", "id bigint", lake));
+
+    Path part = lake.resolve("b/part-00000.tidemark.parquet");
+    Path aside = Files.move(part, dir.resolve("lost"));
+    String lost = "exports/b/ is not whole: part-00000.tidemark.parquet is missing";
+    assertFails(sql, load, "55000", lost);
+    assertFails(sql, totals("of_exports", "exports"), "55000", lost);
+    Files.move(aside, part);
+    run(sql, totals("of_exports", "exports"));
+
+    // As a gateway leaves it that dies before the end.
+    run(sql, export.formatted(21, 29, dir.resolve("c")));
+    Files.delete(dir.resolve("c/_SUCCESS"));
+    Path count = Files.move(dir.resolve("c/_tidemark_parts_1"), dir.resolve("count"));
+    Files.move(dir.resolve("c"), lake.resolve("c"));
+    writeIds(lake.resolve("other.parquet"), 20, 21);
+    assertFails(sql, load, "55000", "exports/c/ is not whole");
+    assertFails(sql, totals("more_of_exports", "exports"), "55000", "exports/c/ is not whole");
+    await(sql, "TABLE of_exports", totalsOf(21));
+
+    Files.move(count, lake.resolve("c/_tidemark_parts_1"));
+    run(sql, totals("more_of_exports", "exports"));
+    run(sql, load);
+    assertThat(run(sql, "TABLE of_exports")).isEqualTo(totalsOf(30));
+    assertThat(run(sql, "SELECT count(*) FROM exported")).isEqualTo("30");
   }
 
   @Test

@@ -1,46 +1,63 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.types.Batch;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the calls of one COPY on its files, one after the other, on threads that may block. It
- * belongs to the session's event loop.
+ * COPY from or to a URL. It runs its calls on the files one after the other, on threads that may
+ * block, and belongs to the session's event loop.
  */
-final class FileSteps {
+abstract class FileCopy implements Execution {
   private final Executor executor;
-  private final Runnable closer;
   private CompletableFuture<?> last = ClientFutures.NOW;
   private boolean isClosed;
+  private long rowCount;
 
-  FileSteps(Executor executor, Runnable closer) {
+  FileCopy(Executor executor) {
     this.executor = executor;
-    this.closer = closer;
   }
 
+  /** Is the last call on the files. */
+  abstract void releaseFiles();
+
   /** Starts a call, once the one before has ended. */
-  <T extends @Nullable Object> CompletableFuture<T> start(Supplier<T> call) {
+  final <T extends @Nullable Object> CompletableFuture<T> start(Supplier<T> call) {
     CompletableFuture<T> started = last.handleAsync((_, _) -> call.get(), executor);
     last = started;
     return started;
   }
 
-  CompletableFuture<?> run(Runnable call) {
+  final CompletableFuture<?> run(Runnable call) {
     return start(() -> {
       call.run();
       return true;
     });
   }
 
+  final void count(Batch rows) {
+    rowCount += rows.size();
+  }
+
   /** Has the files closed after the call that is under way, and returns when that is done. */
-  CompletableFuture<?> close() {
+  final CompletableFuture<?> closeFiles() {
     if (!isClosed) {
       isClosed = true;
-      var _ = run(closer);
+      var _ = run(this::releaseFiles);
     }
     return last;
+  }
+
+  @Override
+  public final String tag(long rowsSent) {
+    return "COPY " + rowCount;
+  }
+
+  @Override
+  public void close() {
+    var _ = closeFiles();
   }
 }
