@@ -253,6 +253,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Teams](teams.md) | One authorizer follows PostgreSQL's rights, and a plan's key has the search path. |
 | [pg_dump, dbt and migration tools](tools-of-teams.md) | The catalog gives what it truly has, and no query is recognised by its text. |
 | [Advisory locks](advisory-locks.md) | Gateways lease them from the coordinators. |
+| [Exports and dumps](whole-copies.md) | Names show whether an export is whole, and a shown text brings its time zone along. |
 | [The audit log](audit-log.md) | It lives in the coordinators' state, and is bounded. |
 | [One command for a node](one-command-for-a-node.md) | A coordinator with an empty folder asks the others before it founds a cluster. |
 | [Costs and incidents](costs-and-incidents.md) | Workers' totals come with their reports on storage, and the leader logs incidents. |

@@ -29,7 +29,7 @@ By reading: after `ADD COLUMN`, new files were still judged by the former column
 
 - Spark's snappy, gzip, zstd and both kinds of LZ4, both versions of pages, its legacy lists and decimals, INT96, and escaped folders: seven ways gave the same 30,000 rows.
 - About fifty pairs of an Arrow type and a column: all units of time, zones, decimals of up to 60 digits, unsigned numbers, lists and maps.
-- A worker killed during a load and an export: both were exact. The gateway killed: the load left no row, and the export left one file and no `_SUCCESS`. A later `COPY FROM` reads such a folder without a complaint. A cancelled export left nothing.
+- A worker killed during a load and an export: both were exact. The gateway killed: the load left no row, and the export left one file and no `_SUCCESS`. A later `COPY FROM` read such a folder without a complaint, and [now refuses it](../whole-copies.md#exports). A cancelled export left nothing.
 - A pause, a rename of the source, and a restore from a continuous backup, which asks for the secret and goes on.
 - No key showed in the audit log, `SHOW CREATE`, errors, incidents or lists of sessions. S3 without keys is refused, so the nodes' own are never used.
 

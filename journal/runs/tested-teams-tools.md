@@ -12,7 +12,7 @@ A model that had not written them tested cursors, `RETURNING`, `CREATE TABLE AS`
 | A dump did not load | A `WITH` query anywhere in a view kept its namesake from being qualified, and `schema.table.column` did not survive a rename. | The same test |
 | dbt discarded a protected model's totals | `--full-refresh` rebuilt a staging view with its dependents, and then called the one with `full_refresh: false` unchanged. A seed's refresh dropped it. | The protection extends to all that the model reads. `DbtTest` |
 | `PREPARE p (numeric(4, 1))` rounded its argument | PostgreSQL ignores modifiers there. | A case |
-| A dump loses a definition's time zone | A constant written in Tokyo was nine hours later in the copy. | Open, as R141. The binder would have to say which tokens it has read as instants, and PostgreSQL has no zone for a materialized view. |
+| A dump loses a definition's time zone | A constant written in Tokyo was nine hours later in the copy. | [The text brings its zone along](../whole-copies.md#dumps). |
 
 With the fix, the same load through pauses of 15, 33 and 33 s wrote 19,036 rows and none twice. A longer lease alone would not have ended the first find, since a repeated write gets a new deadline. The price of the fix is that a dead gateway's locks, and the first locks of a cluster, take 28 s instead of 12.
 

@@ -52,11 +52,20 @@ public final class CatalogTerms {
   private final Set<Expr> systemColumns = new HashSet<>();
   private boolean readsCatalog;
 
+  /** A text that is only bound to be examined may ask for its own text. */
+  private Descriptions.Times storedTimes = _ -> Optional.empty();
+
   public CatalogTerms(Binding binding, Catalog catalog, ParserRuleContext statement) {
     this.binding = binding;
     this.statement = statement;
-    descriptions = Suppliers.memoize(() -> new Descriptions(catalog, binding.outlook().path()));
+    descriptions =
+        Suppliers.memoize(() -> new Descriptions(catalog, binding.outlook().path(), storedTimes));
     namesCatalog = Suppliers.memoize(() -> names(name -> CatalogSchema.find(name).isPresent()));
+  }
+
+  /** Lets the texts of definitions be shown with their times. */
+  public void findTimesWith(Descriptions.Times finder) {
+    storedTimes = finder;
   }
 
   /** Finds a relation of the catalog for the statement to read. */

@@ -20,6 +20,7 @@ import io.tidemark.sql.grammar.SqlParser.TargetContext;
 import io.tidemark.sql.grammar.SqlParser.WholeRowContext;
 import io.tidemark.types.Column;
 import io.tidemark.types.text.Identifiers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -39,22 +39,29 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
     return Identifiers.quoted(name.schema()) + "." + Identifiers.quoted(name.name());
   }
 
-  /** Returns a part of {@code source}, with today's names of the relations and functions in it. */
-  public String of(ParserRuleContext part, String source) {
+  /**
+   * Returns a part of {@code source}, with today's names of the relations and functions in it.
+   *
+   * @param others edits of what is no name
+   */
+  public String of(ParserRuleContext part, String source, List<TextEdit> others) {
     Predicate<String> couldRead = columnsWithinReach(part);
     List<QualifiedNameContext> names =
         Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName).stream()
             .map(QualifiedNameContext.class::cast)
             .toList();
-    Map<Integer, Edit> edits = new TreeMap<>();
+    Map<Integer, TextEdit> edits = new TreeMap<>();
     Set<String> aliased = new HashSet<>();
     for (QualifiedNameContext written : names) {
       inputOf(written)
           .filter(_ -> !isCommonTable(written))
           .flatMap(input -> replacement(written, input, couldRead))
+          .or(() -> shadowedBuiltIn(written))
           .ifPresent(edit -> {
-            edits.put(edit.first.getStartIndex(), edit);
-            aliased.add(Names.parts(written).getLast());
+            edits.put(edit.start(), edit);
+            if (!(written.getParent() instanceof FunctionNameContext)) {
+              aliased.add(Names.parts(written).getLast());
+            }
           });
     }
     for (QualifiedNameContext written : names) {
@@ -63,22 +70,12 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
           .ifPresent(table ->
               edits.put(
                   written.getStart().getStartIndex(),
-                  new Edit(
+                  new TextEdit(
                       written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
     }
-    StringBuilder text = new StringBuilder();
-    int done = part.getStart().getStartIndex();
-    for (Edit edit : edits.values()) {
-      text.append(source, done, edit.first.getStartIndex()).append(edit.text);
-      done = edit.last.getStopIndex() + 1;
-    }
-    return text.append(source, done, part.getStop().getStopIndex() + 1).toString();
-  }
-
-  private record Edit(Token first, Token last, String text) {
-    Edit(ParserRuleContext old, String text) {
-      this(old.getStart(), old.getStop(), text);
-    }
+    List<TextEdit> all = new ArrayList<>(edits.values());
+    all.addAll(others);
+    return TextEdit.apply(all, part, source);
   }
 
   /** Returns a test for the names of the columns that a text would read if a relation had them. */
@@ -150,7 +147,7 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
   }
 
   /** Returns what must stand in place of a name, if that would not mean the same. */
-  private Optional<Edit> replacement(
+  private Optional<TextEdit> replacement(
       QualifiedNameContext written, Definition.Input input, Predicate<String> couldRead) {
     Relation relation = catalog.find(input.relation()).orElse(null);
     if (relation == null || relation.qualifiedName().schema().equals(QualifiedName.PG_CATALOG)) {
@@ -171,11 +168,11 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
       String list = seen.stream().map(Identifiers::quoted).collect(Collectors.joining(", "));
       String asSeen = "SELECT %s FROM %s".formatted(list, full(now));
       if (written.getParent() instanceof TableTermContext term) {
-        return Optional.of(new Edit(term, asSeen));
+        return Optional.of(new TextEdit(term, asSeen));
       }
       if (written.getParent() instanceof NamedTableContext table) {
         return Optional.of(
-            new Edit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
+            new TextEdit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
       }
     }
     boolean meansTheSame =
@@ -190,7 +187,19 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
             .anyMatch(now::equals);
     return meansTheSame
         ? Optional.empty()
-        : Optional.of(new Edit(written, full(now) + (now.name().equals(own) ? "" : alias)));
+        : Optional.of(new TextEdit(written, full(now) + (now.name().equals(own) ? "" : alias)));
+  }
+
+  /** Keeps a function that has been created since from capturing the call of a built-in one. */
+  private Optional<TextEdit> shadowedBuiltIn(QualifiedNameContext written) {
+    String name = written.getText();
+    return written.getParent() instanceof FunctionNameContext
+            && written.label().isEmpty()
+            && inputOf(written).isEmpty()
+            && catalog.functionsNamed(name).findAny().isPresent()
+        ? Optional.of(
+            new TextEdit(written, full(new QualifiedName(QualifiedName.PG_CATALOG, name))))
+        : Optional.empty();
   }
 
   /** Returns whether a name is the whole first argument of {@code tumble} or {@code hop}. */

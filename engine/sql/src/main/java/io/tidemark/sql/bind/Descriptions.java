@@ -25,23 +25,33 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the catalog's functions say about one version of the definitions, by object id. */
 public final class Descriptions {
+  /** A dump with these words fails to load, where a time in another zone would go unnoticed. */
+  private static final String UNREAD = " AS AN EARLIER RELEASE HAS READ IT";
+
+  /** Finds the times of a stored text, unless it cannot be bound. */
+  public interface Times {
+    Optional<WrittenTimes.Findings> of(Relation.Derived relation);
+  }
 
   private final List<ClassEntry> entries;
   private final Map<Integer, Relation.SqlFunction> functions;
 
   private final Catalog catalog;
   private final List<String> path;
+  private final Times times;
 
   /** The schema in which each bare name is found. */
   private final Map<String, String> firstSchemas = new HashMap<>();
 
-  Descriptions(Catalog catalog, List<String> path) {
+  Descriptions(Catalog catalog, List<String> path, Times times) {
+    this.times = times;
     this.catalog = catalog;
     this.path = path;
     functions = ClassEntry.functionsOf(catalog);
@@ -127,20 +137,39 @@ public final class Descriptions {
           && !entry.schema().equals("tidemark")) {
         String sql = view.definition().sql();
         DefinitionContext create = ScriptParser.parse(sql).getFirst().definition();
+        Optional<WrittenTimes.Findings> found = times.of(view);
         String query =
             new CurrentText(catalog, path, view.definition())
-                .of(create.getChild(QueryContext.class, 0), sql);
+                .of(
+                    create.getChild(QueryContext.class, 0),
+                    sql,
+                    found.map(WrittenTimes.Findings::fixed).orElse(List.of()));
         NameListContext names = create.getRuleContext(NameListContext.class, 0);
-        if (names != null) {
+        boolean hasZone =
+            view instanceof Relation.View
+                && found.map(WrittenTimes.Findings::usesZone).orElse(true);
+        if (names != null || hasZone) {
           query =
-              "SELECT * FROM (%s) AS %s %s"
-                  .formatted(query, quoted(entry.name()), ScriptParser.sourceOf(names, sql));
+              "SELECT * FROM (%s) AS %s".formatted(query, quoted(entry.name()))
+                  + (names == null ? "" : " " + ScriptParser.sourceOf(names, sql))
+                  + (hasZone ? inZone(view.definition().timeZone()) : "");
         }
+        query += found.isEmpty() && sql.contains("'") ? UNREAD : "";
         boolean closes = create instanceof CreateViewContext stored && stored.emit != null;
         queries.put(entry.oid(), query + (closes ? " EMIT ON WINDOW CLOSE;" : ";"));
       }
     }
     return queries;
+  }
+
+  /**
+   * PostgreSQL has no zone for a materialized view. But it tests this condition before all else,
+   * and undoes the setting when a REFRESH ends. Unlike AT TIME ZONE in the text, that also reaches
+   * implicit casts, and the plain views and functions below.
+   */
+  private static String inZone(String zone) {
+    return " WHERE (SELECT pg_catalog.set_config('TimeZone', %s, true)) IS NOT NULL"
+        .formatted(TextEdit.literal(zone));
   }
 
   /** Returns each index's statement under "id 0", and its columns under "id 1" and so on. */
@@ -182,9 +211,15 @@ public final class Descriptions {
         functions,
         function -> {
           FunctionText body = FunctionText.of(function);
+          // After RETURN, constants are read once. Those in a quoted body are read for each call.
+          List<TextEdit> constants =
+              times
+                  .of(function)
+                  .map(found -> body.quoted() == null ? found.fixed() : found.floating())
+                  .orElse(List.of());
           String value =
               new CurrentText(catalog, path, function.definition())
-                  .of(body.expression(), body.source(function));
+                  .of(body.expression(), body.source(function), constants);
           String given =
               IntStream.rangeClosed(1, body.strict() ? function.columns().size() : 0)
                   .mapToObj(i -> "$" + i + " IS NOT NULL")

@@ -17,9 +17,13 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.text.Zone;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the rules of {@link Functions}, in the statement's time zone, and infers the types of
@@ -33,6 +37,7 @@ public final class Typing {
   private final Set<Expr.Call> effects = new LinkedHashSet<>();
 
   private long addedCharacters;
+  private @Nullable WrittenTimes times;
 
   Typing(Parameters parameters, Inputs inputs) {
     this.inputs = inputs;
@@ -47,6 +52,21 @@ public final class Typing {
   /** Reads a constant, and writes it in its type's one form so that equal constants are equal. */
   public static Expr literal(String text, SqlType type) {
     return Functions.cast(new Expr.Literal(text, SqlType.UNKNOWN), type, CastContext.IMPLICIT);
+  }
+
+  /** Starts to note what the text that is bound from now on takes from its session. */
+  public WrittenTimes watchTimes() {
+    times = new WrittenTimes(inputs.zoneOfLiterals());
+    return times;
+  }
+
+  /** Returns the value of a string in the text, which is all of a term or follows a type's name. */
+  public Expr string(Token string, ParserRuleContext term) {
+    Expr value = new Expr.Literal(string.getText(), SqlType.UNKNOWN);
+    if (times != null && !inputs.isInsideView()) {
+      times.noteString(value, string, term);
+    }
+    return value;
   }
 
   public Expr parameter(String token) {
@@ -85,6 +105,9 @@ public final class Typing {
     Expr.Call call = asPossibleKey(new Expr.Call(name, converted, signature.result()));
     if (SessionFunctions.hasEffect(name)) {
       effects.add(call);
+    }
+    if (times != null && !Zoning.call(call, Zone.OPEN).equals(call)) {
+      times.noteZoneUse();
     }
     return Revisions.latest(Zoning.call(call, inputs.zone()));
   }
@@ -171,8 +194,14 @@ public final class Typing {
       }
     }
     if (typed instanceof Expr.Literal && isOpen(typed)) {
+      if (times != null) {
+        times.noteReading(value, type);
+      }
       typed = Zoning.literal(typed, type, inputs.zoneOfLiterals());
     } else if (Functions.canCast(typed.type(), type, context)) {
+      if (times != null && !Zoning.cast(typed, type, Zone.OPEN).equals(typed)) {
+        times.noteZoneUse();
+      }
       typed = Zoning.cast(typed, type, inputs.zone());
     }
     Expr converted = Functions.cast(typed, type, context);

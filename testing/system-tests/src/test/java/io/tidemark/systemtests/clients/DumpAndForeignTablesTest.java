@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.clients;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
@@ -75,6 +76,71 @@ class DumpAndForeignTablesTest {
             public|events|marketplace||
             rival|secret|table|tidemark
             """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Asia/Tokyo", "UTC", "<-0330>+03:30"})
+  void definitionsMeanTheSameInACopyThatIsMadeUnderOtherSettings(String zone, @TempDir Path dir)
+      throws Exception {
+    String original = ours("tidemark");
+    Path script = Path.of(requireNonNull(getClass().getResource("times.sql")).toURI());
+    psql(original, "-c", "SET TIME ZONE '%s'".formatted(zone), "-f", script.toString());
+    try {
+      String expected = times(original);
+      String dump = dir.resolve("dump").toString();
+      String elsewhere = "SET TIME ZONE 'Pacific/Honolulu'";
+      run("pg_dump", "--schema=times", "--file=" + dump, original);
+      String copy = newDatabase();
+      String styles = "SET DateStyle = DMY; SET IntervalStyle = sql_standard";
+      assertThat(psql(copy, "-c", elsewhere, "-c", styles, "-f", dump, "-c", "SHOW TimeZone"))
+          .endsWith("Pacific/Honolulu\n");
+      assertThat(times(copy)).isEqualTo(expected);
+
+      String shown =
+          Stream.of(
+                  "TABLE times.sales",
+                  "FUNCTION times.fixed",
+                  "FUNCTION times.quoted",
+                  "FUNCTION times.around",
+                  "VIEW times.constants",
+                  "VIEW times.days",
+                  "MATERIALIZED VIEW times.daily",
+                  "MATERIALIZED VIEW times.called",
+                  "MATERIALIZED VIEW times.implied",
+                  "MATERIALIZED VIEW times.recent")
+              .map(object -> psql(original, "-c", "SHOW CREATE " + object))
+              .collect(joining(";"));
+      String rows =
+          psql(
+              original,
+              "-c",
+              "SELECT string_agg(format('(''%s'', ''%s'')', at, day), ',') FROM times.sales");
+      psql(
+          original,
+          "-c",
+          "DROP SCHEMA times CASCADE; CREATE SCHEMA times",
+          "-c",
+          elsewhere,
+          "-c",
+          shown,
+          "-c",
+          "INSERT INTO times.sales (at, day) VALUES " + rows);
+      assertThat(times(original)).isEqualTo(expected);
+    } finally {
+      psql(original, "-c", "DROP SCHEMA times CASCADE");
+    }
+  }
+
+  /** Returns the rows of times.sql, as a reader in yet another zone gets them. */
+  private static String times(String database) {
+    return psql(
+        database,
+        Stream.concat(
+                Stream.of("SET TIME ZONE 'Europe/Berlin'"),
+                Stream.of("sales", "constants", "days", "daily", "called", "implied", "recent")
+                    .map("SELECT * FROM times.%s ORDER BY 1"::formatted))
+            .flatMap(command -> Stream.of("-c", command))
+            .toArray(String[]::new));
   }
 
   @Test

@@ -154,7 +154,8 @@ public final class ExpressionBinder {
       case WholeRowContext _ -> throw SqlException.unsupported("a whole-row reference");
       case IntervalLiteralContext interval -> interval(interval);
       case TypedLiteralContext typed ->
-          typing.cast(quoted(typed.STRING().getText()), TypeBinder.bind(typed.typeName()));
+          typing.cast(
+              typing.string(typed.STRING().getSymbol(), typed), TypeBinder.bind(typed.typeName()));
       case ParenthesizedContext parenthesized -> parenthesized(parenthesized);
       case CastCallContext cast ->
           cast(() -> bind(cast.expression()), cast.expression(), cast.type());
@@ -192,7 +193,7 @@ public final class ExpressionBinder {
   private Expr bind(ConstantContext constant) {
     Token token = constant.getStart();
     return switch (token.getType()) {
-      case SqlParser.STRING -> quoted(token.getText());
+      case SqlParser.STRING -> typing.string(token, constant);
       case SqlParser.NUMBER -> number(token.getText());
       case SqlParser.PARAMETER -> parameter(token.getText());
       default ->
@@ -226,7 +227,8 @@ public final class ExpressionBinder {
   private Expr interval(IntervalLiteralContext interval) {
     String text = interval.STRING().getText();
     if (interval.intervalUnit() == null) {
-      return Typing.literal(text, SqlType.INTERVAL);
+      return typing.implicit(
+          typing.string(interval.STRING().getSymbol(), interval), SqlType.INTERVAL);
     }
     if (Longs.tryParse(text) == null) {
       throw SqlException.unsupported("an interval field after anything but a whole number");

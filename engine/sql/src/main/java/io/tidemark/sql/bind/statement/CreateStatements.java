@@ -1,15 +1,14 @@
 package io.tidemark.sql.bind.statement;
 
 import static io.tidemark.sql.bind.CurrentText.full;
+import static io.tidemark.sql.bind.TextEdit.literal;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnDefault;
-import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.ObjectKind;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.ViewOptions;
@@ -18,26 +17,32 @@ import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.sql.bind.CurrentText;
 import io.tidemark.sql.bind.Descriptions;
+import io.tidemark.sql.bind.FunctionText;
+import io.tidemark.sql.bind.TextEdit;
+import io.tidemark.sql.bind.WrittenTimes;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.FunctionDefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.text.Identifiers;
+import io.tidemark.types.text.Zone;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
 /**
- * Writes the statement that would create a relation as it is now, in a session whose path is the
- * default. A stored text may have names and options that have changed since.
+ * Writes the statement that would create a relation as it is now, in a session of any path and time
+ * zone. A stored text may have names and options that have changed since.
  */
 record CreateStatements(Catalog catalog) {
   String of(Relation relation) {
@@ -72,7 +77,7 @@ record CreateStatements(Catalog catalog) {
           switch (view.purpose()) {
             case ViewPurpose.Materialized _ ->
                 head
-                    + query(view, with(ViewOptions.written(view.options())))
+                    + query(view, with(optionsOf(view)))
                     + (ViewOptions.emitOnClose(view.options()) ? " EMIT ON WINDOW CLOSE" : "");
             case ViewPurpose.Sending _ -> head + " FROM " + input(view) + with(view.options());
             case ViewPurpose.Index(List<SortKey> key) ->
@@ -88,10 +93,7 @@ record CreateStatements(Catalog catalog) {
       case Relation.SqlFunction function ->
           "CREATE FUNCTION "
               + full(function.qualifiedName().sibling(function.bareName()))
-              + current(
-                  ((CreateFunctionContext) Replacements.parse(function.definition()))
-                      .functionDefinition(),
-                  function.definition());
+              + definitionOf(function);
       case Relation.Virtual _ ->
           throw new InvariantViolation("no statement creates " + relation.name());
     };
@@ -164,12 +166,47 @@ record CreateStatements(Catalog catalog) {
     return (names == null ? "" : " " + ScriptParser.sourceOf(names, view.definition().sql()))
         + options
         + " AS "
-        + current(ViewBinder.queryOf(create), view.definition());
+        + current(ViewBinder.queryOf(create), view.definition().sql(), view, fixedTimes(view));
   }
 
-  private String current(ParserRuleContext part, Definition definition) {
-    return new CurrentText(catalog, List.of(QualifiedName.PUBLIC), definition)
-        .of(part, definition.sql());
+  /** Names the zone, unless that is UTC and changes nothing. */
+  private Map<String, String> optionsOf(Relation.View view) {
+    Map<String, String> options = new TreeMap<>(ViewOptions.written(view.options()));
+    String zone = view.definition().timeZone();
+    if (!zone.equals(Zone.UTC.name())
+        || StoredTimes.of(view, catalog).map(WrittenTimes.Findings::usesZone).orElse(true)) {
+      options.put(ViewBinder.TIME_ZONE, zone);
+    }
+    return options;
+  }
+
+  private String definitionOf(Relation.SqlFunction function) {
+    String sql = function.definition().sql();
+    FunctionDefinitionContext definition =
+        ((CreateFunctionContext) Replacements.parse(function.definition())).functionDefinition();
+    FunctionText body = FunctionText.of(definition);
+    String quoted = body.quoted();
+    if (quoted == null) {
+      return current(definition, sql, function, fixedTimes(function));
+    }
+    // Its constants are read for each call, but its names only once.
+    String select = "SELECT " + current(body.expression(), quoted, function, List.of());
+    return TextEdit.apply(
+        definition.functionOption().stream()
+            .filter(option -> option.body != null)
+            .map(option -> new TextEdit(option, "AS " + literal(select)))
+            .toList(),
+        definition,
+        sql);
+  }
+
+  private List<TextEdit> fixedTimes(Relation.Derived relation) {
+    return StoredTimes.of(relation, catalog).map(WrittenTimes.Findings::fixed).orElse(List.of());
+  }
+
+  private String current(
+      ParserRuleContext part, String source, Relation.Derived relation, List<TextEdit> times) {
+    return new CurrentText(catalog, List.of(), relation.definition()).of(part, source, times);
   }
 
   private String input(Relation.View view) {
@@ -178,9 +215,5 @@ record CreateStatements(Catalog catalog) {
 
   private static String column(Relation relation, int position) {
     return Identifiers.quoted(relation.columns().get(position).name());
-  }
-
-  private static String literal(String text) {
-    return "'" + text.replace("'", "''") + "'";
   }
 }

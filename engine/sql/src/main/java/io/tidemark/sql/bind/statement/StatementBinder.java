@@ -54,7 +54,9 @@ public final class StatementBinder {
     }
     ParserRuleContext subject =
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
-    Binding binding = new Binding(catalog, parameters, subject, outlook);
+    Binding binding =
+        new Binding(catalog, parameters, subject, ViewBinder.outlookOf(subject, outlook));
+    binding.catalogTerms().findTimesWith(text -> StoredTimes.of(text, catalog));
     binding.setScript(script);
     if (rule instanceof CreateTableAsContext create) {
       return FilledTables.bind(create, binding, parameters);

@@ -8,7 +8,9 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.bind.TextEdit;
 import io.tidemark.sql.bind.TypeBinder;
+import io.tidemark.sql.bind.WrittenTimes;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.bind.scalar.Clause;
 import io.tidemark.sql.grammar.SqlParser.ColumnConstraintContext;
@@ -21,7 +23,6 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.subquery.Subqueries;
-import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -115,10 +116,11 @@ final class TableElements {
       throw Errors.syntax("multiple default values specified for column \"" + name + "\"");
     }
     for (ExpressionContext written : values) {
+      WrittenTimes times = binding.typing().watchTimes();
       Expr value = binding.inputs().withOpenZone(() -> defaultOf(written));
       defaults.add(
           new ColumnDefault(columns.size() - 1, value, null)
-              .writtenAs(ScriptParser.sourceOf(written, binding.script())));
+              .writtenAs(TextEdit.apply(times.findings().fixed(), written, binding.script())));
     }
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
@@ -27,13 +28,31 @@ import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.text.Zone;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that define a relation in terms of others. */
 final class ViewBinder {
+  /** The option that takes the place of the session's zone. The definition keeps its value. */
+  static final String TIME_ZONE = "time_zone";
+
   private ViewBinder() {}
+
+  /** Returns the outlook with the zone that a statement names, if it does. */
+  static Outlook outlookOf(ParserRuleContext statement, Outlook session) {
+    String zone =
+        statement instanceof CreateViewContext create
+            ? Options.of(create.withOptions()).get(TIME_ZONE)
+            : null;
+    return zone == null
+        ? session
+        : new Outlook(Zone.ofSetting(zone), session.path(), session.actor(), session.only());
+  }
 
   static Relation.Derived bind(DefinitionContext statement, String script, Binding binding) {
     String sql = ScriptParser.sourceOf(statement, script);
@@ -71,7 +90,9 @@ final class ViewBinder {
   }
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
-    Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
+    Map<String, String> written = new LinkedHashMap<>(Options.of(create.withOptions()));
+    written.remove(TIME_ZONE);
+    Map<String, String> options = ViewOptions.checked(Collections.unmodifiableMap(written));
     QualifiedName name = Names.meanings(create.qualifiedName(), binding.inputs().path()).getFirst();
     binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);

@@ -1,0 +1,134 @@
+package io.tidemark.sql.bind;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.TypeNames;
+import io.tidemark.types.text.TextFormat;
+import io.tidemark.types.text.Zone;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * What a text takes from the session that it is bound in: the meaning of its constant times, and a
+ * zone to compute in. A copy of the text must bring both along. Only binding tells which strings
+ * are times.
+ */
+public final class WrittenTimes {
+  /** The types whose texts depend on TimeZone, DateStyle or IntervalStyle, the fullest first. */
+  private static final List<Kind> TIMES =
+      List.of(Kind.TIMESTAMPTZ, Kind.TIMESTAMP, Kind.DATE, Kind.INTERVAL);
+
+  private final Zone zone;
+  private final Map<Expr, Constant> byValue = new IdentityHashMap<>();
+
+  /** A part of the text may be bound more than once. */
+  private final Map<Token, Constant> byToken = new HashMap<>();
+
+  private boolean usesZone;
+
+  /**
+   * A string in the text.
+   *
+   * @param term the string, with the name of a type if one comes before it
+   * @param types what it was read as, which in {@code '…' BETWEEN day AND instant} is several
+   */
+  private record Constant(Token string, ParserRuleContext term, List<SqlType> types) {}
+
+  /**
+   * What binding has shown.
+   *
+   * @param usesZone whether the text computes other values in another zone, constants apart
+   * @param fixed after these edits, its constants mean in every session what they do now
+   * @param floating after these, its instants are read in the zone of whoever runs it
+   */
+  public record Findings(boolean usesZone, List<TextEdit> fixed, List<TextEdit> floating) {}
+
+  WrittenTimes(Zone zone) {
+    this.zone = zone;
+  }
+
+  void noteString(Expr value, Token string, ParserRuleContext term) {
+    byValue.put(
+        value, byToken.computeIfAbsent(string, _ -> new Constant(string, term, new ArrayList<>())));
+  }
+
+  void noteReading(Expr value, SqlType type) {
+    Constant constant = byValue.get(value);
+    if (constant == null) {
+      // It may stand in a function's quoted body, which is read in its caller's zone.
+      usesZone |= kindOf(type) == Kind.TIMESTAMPTZ && !value.equals(Exprs.nullOf(SqlType.UNKNOWN));
+    } else if (TIMES.contains(kindOf(type))) {
+      constant.types.add(type);
+      constant.types.sort(Comparator.comparing(each -> TIMES.indexOf(kindOf(each))));
+    }
+  }
+
+  void noteZoneUse() {
+    usesZone = true;
+  }
+
+  public Findings findings() {
+    return new Findings(usesZone, fixed(), floating());
+  }
+
+  private List<TextEdit> fixed() {
+    return times()
+        .map(each -> new TextEdit(each.string, each.string, TextEdit.literal(fixed(each))))
+        .toList();
+  }
+
+  private List<TextEdit> floating() {
+    return times()
+        .map(each -> {
+          SqlType type = each.types.getFirst();
+          return kindOf(type) == Kind.TIMESTAMPTZ
+              ? new TextEdit(
+                  each.term,
+                  "CAST(%s::text AS %s)"
+                      .formatted(TextEdit.literal(each.string.getText()), TypeNames.declared(type)))
+              : new TextEdit(each.string, each.string, TextEdit.literal(fixed(each)));
+        })
+        .toList();
+  }
+
+  /** Of intervals, styles differ only in how far a leading minus reaches. */
+  private Stream<Constant> times() {
+    return byToken.values().stream()
+        .filter(each -> !each.types.isEmpty())
+        .filter(each ->
+            kindOf(each.types.getFirst()) != Kind.INTERVAL || each.string.getText().contains("-"));
+  }
+
+  /** Prefers UTC, as PostgreSQL's dumps do. Only a text with its own offset fits neither form. */
+  private String fixed(Constant constant) {
+    String written = constant.string.getText();
+    return Stream.of(Zone.UTC, zone)
+        .map(shown -> read(written, constant.types.getFirst(), shown))
+        .filter(form ->
+            constant.types.stream()
+                .allMatch(type -> read(form, type, zone).equals(read(written, type, zone))))
+        .findFirst()
+        .orElse(written);
+  }
+
+  private String read(String text, SqlType type, Zone shown) {
+    SqlType exact = Typing.withoutModifiers(type);
+    return requireNonNull(TextFormat.format(exact, TextFormat.parse(exact, text, zone), 0, shown));
+  }
+
+  private static Kind kindOf(SqlType type) {
+    return requireNonNullElse(type.element(), type).kind();
+  }
+}
