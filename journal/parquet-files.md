@@ -26,6 +26,25 @@ Size and footer alone miss a changed value that leaves the statistics as they we
 
 The first design stopped the source at a bad file, which needed a `RESUME` and raced with the next look. Now its partition waits, and goes on by itself once the file is mended. A file that goes or changes before any view has counted it is struck off, and its offsets hold nothing. Otherwise a first view that failed at a damaged file could never have been tried again.
 
+## Files that repeat others
+
+The first version counted every new name. A compaction, a copy, and a rename whose look fell between its copy and its delete all counted twice, in silence. A skipped file was only passed over by the readers, so once it was wanted again, backfills had it and live views did not.
+
+| Option | Why not, or why |
+| --- | --- |
+| Any file that goes stops the source and marks its views, until the user says why | Simple and sound, but each lifecycle rule would fail all reads, and a file that goes is to stop none. |
+| Keep hashes of a few rows of each file, and refuse a new file that has one | It would catch a compaction before it is counted. But equal rows are ordinary in narrow tables, a rewrite that filters can drop just those rows, and a first backfill would decode everything twice. It is a guess both ways. |
+| Compare numbers of rows | A rewrite may drop rows, or add new ones. |
+| **Ask, unless the footers prove that the files share no row** | Chosen. The list keeps each file's least and greatest value in up to six columns, and its folders' values. Disjoint ranges are a proof, and files that expire by age nearly always have them. |
+
+Only the last was built. A new file is refused if it is like a listed one, or if its ranges meet those of one that has left. A file that leaves while its ranges meet a listed one's marks the views, in the same record of the log. The ranges are those of the source's own columns, since a rewrite may give another column, such as its time of loading, new values. Putting an original back does not let its refused rewrite in.
+
+Skipping is now a fact of the list, which readers alone go by. A skipped file's offsets are empty for good, the views that may have its rows are marked, and if it is wanted again it gets new offsets. The entry keeps a bound of those views' ids, so that one whose mark was accepted is marked again then. That also covers a file that breaks between its check and its read: its partition waits, and skipping it marks whoever has a part.
+
+What stays: between a compaction's write and its first delete, its file cannot be told from new rows that equal old ones.
+
+DuckDB and pyarrow write no checksums of pages by default. Numbers are now held to their footer's bounds, and flat columns to its count of NULLs. A changed low bit or letter still passes. A checksum of our own, taken when a new file is read through, would show only what rots later without a change of the store's version. It would need an entry for each column of each group in the catalog, and was not built.
+
 ## Which columns are read
 
 A row counts for all views or for none, so a value that does not fit must reject it even in a column that nobody uses. The first read therefore also decodes each column that could have one. The types rule that out for most, and the footer's least and greatest value for narrower integers and for times. Text stays, since it may hold a NUL. A backfill reads only what it wants wherever the source knows that it rejected nothing.

@@ -24,6 +24,7 @@ import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.sinks.SinkChecks;
 import io.tidemark.coordinator.sinks.SinkSupervisor;
 import io.tidemark.coordinator.sources.ArchiveSupervisor;
+import io.tidemark.coordinator.sources.ListAmendments;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.Resumptions;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -109,6 +110,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
   private final SchemaReviews schemaReviews;
+  private final ListAmendments listAmendments;
   private final Steering pacing = new Steering();
   private final PartitionAssigner readers;
   private final Rollbacks rollbacks;
@@ -186,6 +188,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     sinkChecks =
         new SinkChecks(clock, state, connectors, backups, this::submitChecked, this::append);
     schemaReviews = new SchemaReviews(connectors, proposer, migration);
+    listAmendments = new ListAmendments(watch, proposer, migration);
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);
@@ -314,10 +317,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       sinkChecks.step();
       if (phase instanceof Running && state.isUpgraded()) {
         schemaReviews.step();
-        watch
-            .amendments(proposer.history().newestCatalog(), state.history().latest())
-            .forEach(
-                source -> proposer.define(proposer.history().newestCatalog().updating(source)));
+        listAmendments.step(state.history().latest());
       }
     }
     switch (phase) {

@@ -3,6 +3,7 @@ package io.tidemark.connectors;
 import io.tidemark.plan.catalog.Relation;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,15 +47,16 @@ public interface SourceMonitor extends AutoCloseable {
    * leader's loop calls it.
    */
   interface Listing {
-    /**
-     * Takes the source's newest committed definition, which is what its findings go by.
-     *
-     * @param hasViews whether any view reads it, or is being built to
-     */
-    void follow(Relation.Source source, boolean hasViews);
+    /** Takes the source's newest committed definition, which is what its findings go by. */
+    void follow(Relation.Source source);
 
-    /** Returns the definition that is to follow the given one, if it has found something. */
-    Relation.@Nullable Source amend(Relation.Source proposed, long[] committedOffsets);
+    /**
+     * Returns what is to follow the given definition, if it has found something.
+     *
+     * @param countersBefore only views with lower ids can have counted the source's rows
+     */
+    @Nullable Amendment amend(
+        Relation.Source proposed, long[] committedOffsets, int countersBefore);
 
     /**
      * Returns whether its findings have all that was there at a wall time, so that a view can
@@ -65,6 +67,12 @@ public interface SourceMonitor extends AutoCloseable {
     /** Returns why a look since that time could not make them whole, or null. */
     @Nullable String refusalSince(long millis);
   }
+
+  /** A source's next definition, and what that reveals of its views. */
+  record Amendment(Relation.Source source, List<Doubt> doubts) {}
+
+  /** Says why the state that views below an id have made of a source's rows may be wrong. */
+  record Doubt(String cause, int countersBefore) {}
 
   /** Says that the source is gone for good, so that the log need keep nothing for it. */
   default void dropped() {}

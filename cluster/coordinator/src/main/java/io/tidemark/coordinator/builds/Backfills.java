@@ -121,6 +121,7 @@ public final class Backfills {
                           startsByBuild.computeIfAbsent(
                               build.id(), _ -> findStarts(catalog, build, view, sources))));
       if (course != null) {
+        watch.noteStart(view.id());
         for (RelationId input : view.backfills()) {
           startedByInput.computeIfAbsent(input, _ -> new TreeMap<>()).put(view.id(), course);
         }

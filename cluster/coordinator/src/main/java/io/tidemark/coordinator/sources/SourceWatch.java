@@ -10,7 +10,6 @@ import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
@@ -18,7 +17,6 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +63,7 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, Comparison> comparisons = new TreeMap<>();
   private final Map<RelationId, ArchiveWatch> archives = new HashMap<>();
   private List<NodeId> betterPlaced = List.of();
+  private int lastStartedId;
 
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
@@ -116,8 +115,7 @@ public final class SourceWatch implements AutoCloseable {
       begin(source);
       SourceMonitor.Listing listing = listing(source.id());
       if (listing != null) {
-        listing.follow(
-            source, catalog.views().anyMatch(view -> view.reads().contains(source.id())));
+        listing.follow(source);
       }
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
@@ -171,21 +169,13 @@ public final class SourceWatch implements AutoCloseable {
     return entry == null ? null : entry.monitor.listing();
   }
 
-  /** Returns the definitions that are to follow a catalog's, by what the monitors have found. */
-  public List<Relation.Source> amendments(Catalog proposed, CommittedEpoch committed) {
-    List<Relation.Source> amended = new ArrayList<>();
-    for (Relation.Source source : sourcesOf(proposed)) {
-      SourceMonitor.Listing listing = listing(source.id());
-      SourceProgress read = committed.sources().get(source.id());
-      Relation.Source next =
-          listing == null
-              ? null
-              : listing.amend(source, read == null ? new long[0] : read.offsets());
-      if (next != null) {
-        amended.add(next);
-      }
-    }
-    return amended;
+  /** Notes that a view begins its backfill, which no committed epoch shows yet. */
+  public void noteStart(RelationId view) {
+    lastStartedId = Math.max(lastStartedId, view.value());
+  }
+
+  boolean mayHaveStarted(RelationId view) {
+    return view.value() <= lastStartedId;
   }
 
   /** Returns null if the source has no archive, or is not watched yet. */

@@ -33,8 +33,9 @@ final class FileInspector {
    * A file that can be listed.
    *
    * @param groupMicros the event time at which each group begins, or 0 without a watermark
+   * @param isProven whether all its rows have been read
    */
-  record Finding(FoundFile file, long[] groupMicros) {}
+  record Finding(FoundFile file, long[] groupMicros, boolean isProven) {}
 
   FileInspector(
       RowShape shape, @Nullable Watermark watermark, FileFolder folder, ReadingRoom room) {
@@ -62,7 +63,7 @@ final class FileInspector {
         micros[group] = beginningOf(columns, group, watermark.column());
       }
     }
-    return new Finding(FoundFile.of(input), micros);
+    return new Finding(FoundFile.of(input, columns), micros, proves);
   }
 
   private void prove(FileColumns columns, int group) {

@@ -3,6 +3,8 @@ package io.tidemark.connectors.files;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.ImmutableLongArray;
+import io.tidemark.connectors.parquet.ValueRanges;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.types.InvariantViolation;
@@ -137,7 +139,12 @@ final class FileLog {
           out.writeInt(file.groupRows()[group]);
           out.writeInt(file.groupTurns()[group]);
         }
-        out.writeBoolean(file.isVoid());
+        out.writeInt(file.ranges().triples().length());
+        for (long number : file.ranges().triples().toArray()) {
+          out.writeLong(number);
+        }
+        out.writeUTF(file.fate().name());
+        out.writeInt(file.countersBefore());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -166,7 +173,20 @@ final class FileLog {
           rows[group] = in.readInt();
           turns[group] = in.readInt();
         }
-        files.add(new FoundFile(object, footerChecksum, checksum, rows, turns, in.readBoolean()));
+        ImmutableLongArray.Builder ranges = ImmutableLongArray.builder();
+        for (int numbers = in.readInt(); numbers > 0; numbers--) {
+          ranges.add(in.readLong());
+        }
+        files.add(
+            new FoundFile(
+                object,
+                footerChecksum,
+                checksum,
+                rows,
+                turns,
+                new ValueRanges(ranges.build()),
+                FoundFile.Fate.valueOf(in.readUTF()),
+                in.readInt()));
       }
       return files;
     } catch (IOException e) {

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.files;
 
-import com.google.common.collect.Streams;
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.FileList;
@@ -8,22 +8,21 @@ import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,18 +39,19 @@ final class FileSurvey {
   /** What the footers said that no list has taken, so that they are read once. */
   private final Map<ObjectStore.Version, FileInspector.Finding> opened = new ConcurrentHashMap<>();
 
-  /** Whether all rows of those have been read. A view that is being built can fail instead. */
-  private boolean isProving;
-
   private final Map<ObjectStore.Version, ObjectStoreFailure> damaged = new ConcurrentHashMap<>();
 
   /**
    * The outcome of a look.
    *
    * @param files the list as it should be, or null if it is so already
+   * @param doubts what that list reveals of the views
    * @param failure why that lacks some file
    */
-  record Result(@Nullable FileList files, @Nullable ObjectStoreFailure failure) {}
+  record Result(
+      @Nullable FileList files,
+      List<SourceMonitor.Doubt> doubts,
+      @Nullable ObjectStoreFailure failure) {}
 
   FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
@@ -65,131 +65,87 @@ final class FileSurvey {
   /**
    * Looks at the files. Those that have been read stay in the list, whatever has become of them.
    *
-   * @param isCounted whether some view may have counted rows
+   * @param countersBefore only views with lower ids can have counted rows
    * @param retries whether to open once more the files that could not be read
    */
   Result look(
-      FileLog log, long[] offsets, boolean isCounted, boolean retries, BooleanSupplier isOver) {
-    Map<String, ObjectStore.Version> present = new LinkedHashMap<>();
+      FileLog log, long[] offsets, int countersBefore, boolean retries, BooleanSupplier isOver) {
+    boolean isCounted = countersBefore > 0;
+    SortedMap<String, ObjectStore.Version> fresh = new TreeMap<>();
     FileFolder.Listing listing = folder.list();
     listing.files().stream()
-        .filter(object -> !source.skips(object.name()))
-        .forEach(object -> present.put(object.name(), object));
+        .filter(object -> !source.skipped().has(object.name()))
+        .forEach(object -> fresh.put(object.name(), object));
     BitSet unread = log.unreadAt(offsets);
-    Map<Integer, ObjectStore.Version> rewritten = new HashMap<>();
-    List<Integer> gone = new ArrayList<>();
-    List<FoundFile> files = new ArrayList<>(log.files);
-    for (int i = 0; i < files.size(); i++) {
-      FoundFile known = files.get(i);
-      if (known.isVoid() || source.skips(known.name())) {
+    ListRevision next =
+        new ListRevision(
+            source.place(), source.expired(), source.distinct(), log.files, countersBefore);
+    Map<Integer, ObjectStore.Version> changed = new HashMap<>();
+    Set<ObjectStore.Version> counted = new HashSet<>();
+    for (int i = 0; i < log.files.size(); i++) {
+      FoundFile known = log.files.get(i);
+      if (known.isVoid()) {
         continue;
       }
-      ObjectStore.Version now = present.remove(known.name());
-      if (now == null && unread.get(i) && !isCounted) {
-        files.set(i, known.voided());
+      ObjectStore.Version now = fresh.remove(known.name());
+      if (source.skipped().has(known.name()) || (now == null && unread.get(i) && !isCounted)) {
+        next.strike(i);
       } else if (now == null) {
-        gone.add(i);
-      } else if (unread.get(i) && !now.equals(known.object())) {
-        rewritten.put(i, now);
+        next.miss(i);
+      } else if (!now.equals(known.object())) {
+        changed.put(i, now);
+        if (!unread.get(i)) {
+          counted.add(now);
+        }
       }
     }
-    folder.checkCount(files.size() + present.size());
+    folder.checkCount(log.files.size() + fresh.size());
 
-    SortedSet<ObjectStore.Version> fresh =
-        new TreeSet<>(Comparator.comparing(ObjectStore.Version::name));
     Set<String> listed = new HashSet<>();
-    files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
-    JobMarks.Gaps gaps = listing.marks().gaps(name -> source.skips(name) || listed.contains(name));
-    present.values().stream().filter(object -> gaps.of(object.name()) == null).forEach(fresh::add);
-    Set<ObjectStore.Version> wanted = new HashSet<>(fresh);
-    wanted.addAll(rewritten.values());
-    opened.keySet().retainAll(isCounted && !isProving ? Set.of() : wanted);
-    isProving = isCounted;
+    next.files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
+    JobMarks.Gaps gaps =
+        listing.marks().gaps(name -> source.skipped().has(name) || listed.contains(name));
+    List<ObjectStoreFailure> failures = new ArrayList<>();
+    Stream.concat(Stream.ofNullable(gaps.ofExports()), fresh.keySet().stream().map(gaps::of))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(failures::add);
+    fresh.keySet().removeIf(name -> gaps.of(name) != null);
+
+    Set<ObjectStore.Version> wanted = new HashSet<>(fresh.values());
+    wanted.addAll(changed.values());
+    opened.keySet().retainAll(wanted);
+    // A view that is yet to start can fail instead.
+    Predicate<ObjectStore.Version> needsProof = object -> isCounted && !counted.contains(object);
+    opened.values().removeIf(each -> !each.isProven() && needsProof.test(each.file().object()));
     damaged.keySet().retainAll(retries ? Set.of() : wanted);
     damaged.values().removeIf(failure -> !failure.isLoss());
-    openAll(wanted, isOver);
-    rewritten.forEach((i, object) -> {
+    openAll(wanted, needsProof, isOver);
+    changed.forEach((i, object) -> {
+      FoundFile known = log.files.get(i);
       FileInspector.Finding now = opened.get(object);
-      if (now != null && now.file().hasFooterOf(files.get(i))) {
-        files.set(i, now.file().withTurns(files.get(i).groupTurns()));
-      } else if (!isCounted) {
-        files.set(i, files.get(i).voided());
-        fresh.add(object);
+      if (unread.get(i) && now != null && now.file().hasFooterOf(known)) {
+        next.replace(i, now.file());
+      } else if (unread.get(i) && !isCounted) {
+        next.strike(i);
+        fresh.put(object.name(), object);
+      } else if (now == null || !now.file().likeness().equals(known.likeness())) {
+        next.miss(i);
       }
     });
-    Map<ObjectStore.Version, ObjectStoreFailure> refused = new HashMap<>(damaged);
-    List<FileInspector.Finding> found =
-        fresh.stream().map(opened::get).filter(Objects::nonNull).toList();
-    append(followMoves(found, gone, files, refused), files);
+    next.finish(fresh.values().stream().map(opened::get).filter(Objects::nonNull).toList());
+    fresh.values().stream().map(damaged::get).filter(Objects::nonNull).forEach(failures::add);
+    failures.addAll(next.refusals());
     return new Result(
-        files.equals(log.files) ? null : new FileLog(files, source.partitions()).pack(),
-        Streams.concat(
-                Stream.of(gaps.ofExports()),
-                present.keySet().stream().map(gaps::of),
-                fresh.stream().map(refused::get))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null));
+        next.files.equals(log.files) ? null : new FileLog(next.files, source.partitions()).pack(),
+        next.doubts(),
+        failures.isEmpty() ? null : failures.getFirst());
   }
 
-  /**
-   * Gives the listed files that have moved their new names, refuses those that may have, and
-   * returns the other findings.
-   */
-  private List<FileInspector.Finding> followMoves(
-      List<FileInspector.Finding> found,
-      List<Integer> gone,
-      List<FoundFile> files,
-      Map<ObjectStore.Version, ObjectStoreFailure> refused) {
-    Map<FoundFile.Likeness, List<Integer>> missed = new HashMap<>();
-    gone.forEach(
-        i -> missed.computeIfAbsent(files.get(i).likeness(), _ -> new ArrayList<>()).add(i));
-    List<FileInspector.Finding> others = new ArrayList<>();
-    for (FileInspector.Finding each : found) {
-      FoundFile file = each.file();
-      List<Integer> alike = missed.getOrDefault(file.likeness(), List.of());
-      Integer same =
-          alike.stream().filter(i -> files.get(i).isSurely(file)).findFirst().orElse(null);
-      if (same != null) {
-        alike.removeIf(same::equals);
-        files.set(same, file.withTurns(files.get(same).groupTurns()));
-      } else if (alike.isEmpty()) {
-        others.add(each);
-      } else {
-        refused.put(
-            file.object(),
-            ObjectStoreFailure.loss(
-                "%s may be a copy of %s, which has been counted and is gone; in the option skip_files, name the first if it is, and otherwise the second"
-                    .formatted(
-                        source.place().urlOf(file.name()),
-                        source.place().urlOf(files.get(alike.getFirst()).name()))));
-      }
-    }
-    return others;
-  }
-
-  /**
-   * Lists new files. Their groups take turns by their times and only then by their names, or a
-   * partition that has had October would find February late.
-   */
-  private static void append(List<FileInspector.Finding> found, List<FoundFile> files) {
-    record Group(long micros, int[] turns, int index) {}
-    int turn = files.stream().mapToInt(file -> file.groupRows().length).sum();
-    List<Group> groups = new ArrayList<>();
-    for (FileInspector.Finding each : found) {
-      int[] turns = new int[each.groupMicros().length];
-      for (int group = 0; group < turns.length; group++) {
-        groups.add(new Group(each.groupMicros()[group], turns, group));
-      }
-      files.add(each.file().withTurns(turns));
-    }
-    groups.sort(Comparator.comparingLong(Group::micros));
-    for (Group group : groups) {
-      group.turns[group.index] = turn++;
-    }
-  }
-
-  private void openAll(Set<ObjectStore.Version> objects, BooleanSupplier isOver) {
+  private void openAll(
+      Set<ObjectStore.Version> objects,
+      Predicate<ObjectStore.Version> needsProof,
+      BooleanSupplier isOver) {
     Queue<ObjectStore.Version> waiting = new ConcurrentLinkedQueue<>();
     objects.stream()
         .filter(object -> !opened.containsKey(object) && !damaged.containsKey(object))
@@ -199,7 +155,7 @@ final class FileSurvey {
           for (var next = waiting.poll();
               next != null && !isOver.getAsBoolean();
               next = waiting.poll()) {
-            open(next, isOver);
+            open(next, needsProof.test(next), isOver);
           }
         };
     CompletableFuture.allOf(
@@ -209,9 +165,9 @@ final class FileSurvey {
         .join();
   }
 
-  private void open(ObjectStore.Version object, BooleanSupplier isOver) {
+  private void open(ObjectStore.Version object, boolean proves, BooleanSupplier isOver) {
     try {
-      opened.put(object, inspector.inspect(object, isProving, isOver));
+      opened.put(object, inspector.inspect(object, proves, isOver));
     } catch (ObjectStoreFailure e) {
       if (e.isPassing()) {
         throw e;

@@ -9,6 +9,7 @@ import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,9 +32,6 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   private volatile long[] ends;
   private volatile boolean isClosed;
 
-  /** False only while no view can have counted a row, not even one that is being built. */
-  private boolean isCounted = true;
-
   private long wantedMillis;
   private long endedNanos;
   private @Nullable Look running;
@@ -47,7 +45,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   private record Look(
       long startedMillis,
       @Nullable FileList base,
-      boolean wasCounted,
+      int countersBefore,
       CompletableFuture<FileSurvey.Result> result) {}
 
   private record Outcome(
@@ -92,8 +90,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
 
   @Override
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of the lists.
-  public void follow(Relation.Source newest, boolean hasViews) {
-    isCounted &= hasViews;
+  public void follow(Relation.Source newest) {
     if (newest.files() != committed.files()) {
       ends = FileLog.of(newest.files(), source.partitions()).ends();
     }
@@ -111,29 +108,30 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   }
 
   @Override
-  public Relation.@Nullable Source amend(Relation.Source definition, long[] offsets) {
+  public @Nullable Amendment amend(Relation.Source definition, long[] offsets, int countersBefore) {
     Look look = running;
     if (look == null) {
       if (proposed == null && isDue()) {
-        begin(definition.files(), offsets);
+        begin(definition.files(), offsets, countersBefore);
       }
       return null;
     } else if (!look.result.isDone()) {
       return null;
     }
     running = null;
-    if (!Objects.equals(look.base, definition.files()) || (isCounted && !look.wasCounted)) {
+    if (!Objects.equals(look.base, definition.files()) || countersBefore != look.countersBefore) {
       return null;
     }
     endedNanos = clock.nanos();
     FileSurvey.Result result =
         look.result.isCompletedExceptionally()
-            ? new FileSurvey.Result(null, ObjectStoreFailure.of(look.result.exceptionNow()))
+            ? new FileSurvey.Result(
+                null, List.of(), ObjectStoreFailure.of(look.result.exceptionNow()))
             : look.result.resultNow();
     FileList files = result.files();
     proposed = new Outcome(look.startedMillis, files == null ? look.base : files, result.failure());
-    follow(committed, true);
-    return files == null ? null : definition.withFiles(files);
+    follow(committed);
+    return files == null ? null : new Amendment(definition.withFiles(files), result.doubts());
   }
 
   private boolean isDue() {
@@ -143,22 +141,21 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
         || clock.nanos() - endedNanos >= PAUSE_NANOS;
   }
 
-  private void begin(@Nullable FileList base, long[] offsets) {
+  private void begin(@Nullable FileList base, long[] offsets, int countersBefore) {
     FileSurvey current = survey;
-    boolean counted = isCounted;
     Outcome known = last;
     boolean retries = known != null && known.startedMillis < wantedMillis;
     running =
         new Look(
             Math.max(clock.wallMillis(), wantedMillis),
             base,
-            counted,
+            countersBefore,
             CompletableFuture.supplyAsync(
                 () ->
                     current.look(
                         FileLog.of(base, source.partitions()),
                         offsets,
-                        counted,
+                        countersBefore,
                         retries,
                         () -> isClosed),
                 pool));
@@ -169,10 +166,10 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     wantedMillis = Math.max(wantedMillis, millis);
     Outcome known = last;
     // A list that is on its way may take away what the view would count.
-    boolean isWhole =
-        known != null && known.startedMillis >= millis && known.failure == null && proposed == null;
-    isCounted |= isWhole;
-    return isWhole;
+    return known != null
+        && known.startedMillis >= millis
+        && known.failure == null
+        && proposed == null;
   }
 
   @Override

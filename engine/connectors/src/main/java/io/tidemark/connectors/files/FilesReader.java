@@ -201,8 +201,7 @@ final class FilesReader implements SourceReader {
 
   private boolean skips(Partition partition) {
     FileLog.Piece piece = pieceOf(partition);
-    FoundFile file = log.files.get(piece.file());
-    if (file.isVoid() || source.skips(file.name())) {
+    if (log.files.get(piece.file()).isVoid()) {
       partition.skippedTo = piece.to();
       partition.obstacle = null;
     }

@@ -23,17 +23,23 @@ import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A source that reads each Parquet file under a URL once.
  *
- * @param skipped the paths of the files that a user has told it to pass over
+ * @param skipped the files that a user has told it to pass over
+ * @param expired those whose rows, as a user has said, go into no other file when they leave
+ * @param distinct those that, as a user has said, repeat no other file
  */
 public record FilesSource(
-    Relation.Source source, FilePlace place, int partitions, Set<String> skipped, RowShape shape)
+    Relation.Source source,
+    FilePlace place,
+    int partitions,
+    FileNames skipped,
+    FileNames expired,
+    FileNames distinct,
+    RowShape shape)
     implements SourceType {
   private static final int USUAL_PARTITIONS = 64;
   private static final int MOST_PARTITIONS = 4096;
@@ -59,13 +65,14 @@ public record FilesSource(
                         ? given.text()
                         : null))
             .toList();
+    FilePlace place = FilePlace.of("source", source.options());
     return new FilesSource(
         source,
-        FilePlace.of("source", source.options()),
+        place,
         (int) options.number("partitions", USUAL_PARTITIONS, 1, MOST_PARTITIONS),
-        Stream.of(options.optionalText("skip_files").orElse("").split(",", -1))
-            .map(String::strip)
-            .collect(Collectors.toSet()),
+        FileNames.of(options, "skip_files", place),
+        FileNames.of(options, "expired_files", place),
+        FileNames.of(options, "distinct_files", place),
         new RowShape(
             source.columns(),
             defaults,
@@ -102,10 +109,6 @@ public record FilesSource(
 
   FileFolder folderIn(Surroundings surroundings) {
     return new FileFolder(place, surroundings.objectStore(place.store()));
-  }
-
-  boolean skips(String name) {
-    return skipped.contains(name) || skipped.contains(place.urlOf(name));
   }
 
   /** Returns whether a column came by ADD COLUMN. */

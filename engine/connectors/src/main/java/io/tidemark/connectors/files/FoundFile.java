@@ -2,16 +2,17 @@ package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.ParquetInput;
+import io.tidemark.connectors.parquet.ValueRanges;
 import io.tidemark.runtime.ObjectStore;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A file as its source found it.
  *
  * @param checksum see {@link ParquetInput#checksum}
  * @param groupTurns for each group, how many of the source's are dealt before it
- * @param isVoid whether its offsets hold nothing, since it went before any view had counted it
+ * @param countersBefore the views with lower ids may have rows of it, although it is void
  */
 record FoundFile(
     ObjectStore.Version object,
@@ -19,23 +20,56 @@ record FoundFile(
     int checksum,
     int[] groupRows,
     int[] groupTurns,
-    boolean isVoid) {
+    ValueRanges ranges,
+    Fate fate,
+    int countersBefore) {
+  /** What has become of a listed file. The names are stored. */
+  enum Fate {
+    PRESENT,
+    /** It has been deleted or changed, and the views that this puts in doubt have been marked. */
+    GONE,
+    /** Its offsets hold nothing any more: it was skipped, or went before any view counted it. */
+    VOID
+  }
+
   /** Returns one whose groups have yet to get their turns. */
-  static FoundFile of(ParquetInput file) {
+  static FoundFile of(ParquetInput file, FileColumns columns) {
     return new FoundFile(
-        file.object(), file.footerChecksum(), file.checksum(), file.groupRows(), new int[0], false);
+        file.object(),
+        file.footerChecksum(),
+        file.checksum(),
+        file.groupRows(),
+        new int[0],
+        ValueRanges.of(columns),
+        Fate.PRESENT,
+        0);
   }
 
   String name() {
     return object.name();
   }
 
-  FoundFile voided() {
-    return new FoundFile(object, footerChecksum, checksum, groupRows, groupTurns, true);
+  boolean isVoid() {
+    return fate == Fate.VOID;
+  }
+
+  boolean hasRows() {
+    return IntStream.of(groupRows).anyMatch(rows -> rows > 0);
+  }
+
+  FoundFile voided(int counters) {
+    return new FoundFile(
+        object, footerChecksum, checksum, groupRows, groupTurns, ranges, Fate.VOID, counters);
+  }
+
+  FoundFile with(Fate other) {
+    return new FoundFile(
+        object, footerChecksum, checksum, groupRows, groupTurns, ranges, other, countersBefore);
   }
 
   FoundFile withTurns(int[] turns) {
-    return new FoundFile(object, footerChecksum, checksum, groupRows, turns, isVoid);
+    return new FoundFile(
+        object, footerChecksum, checksum, groupRows, turns, ranges, fate, countersBefore);
   }
 
   /** Returns whether it can stand in for the other, as a mended copy does. */
@@ -43,18 +77,24 @@ record FoundFile(
     return footerChecksum == other.footerChecksum && Arrays.equals(groupRows, other.groupRows);
   }
 
-  /** What a file keeps if it is moved, and still gives the same rows. */
-  record Likeness(long bytes, int checksum, List<String> valuedFolders) {}
+  /** What a copy of a file has of it. */
+  record Likeness(long bytes, int footerChecksum, int checksum) {}
 
   Likeness likeness() {
-    return new Likeness(object.bytes(), checksum, FileColumns.valuedFolders(name()));
+    return new Likeness(object.bytes(), footerChecksum, checksum);
   }
 
   /**
-   * Returns whether a file that is like it must have its bytes. Equal footers do not prove that.
+   * Returns whether a file that is like it must give the same rows. Equal footers do not prove that
+   * it has the same bytes.
    */
   boolean isSurely(FoundFile like) {
-    return object.bytes() <= ParquetInput.SMALL_BYTES
-        || object.version().equals(like.object.version());
+    return (object.bytes() <= ParquetInput.SMALL_BYTES
+            || object.version().equals(like.object.version()))
+        && FileColumns.valuedFolders(name()).equals(FileColumns.valuedFolders(like.name()));
+  }
+
+  boolean mayShareRowWith(FoundFile other) {
+    return ranges.meet(other.ranges) && hasRows() && other.hasRows();
   }
 }

@@ -102,6 +102,30 @@ public final class FileColumns {
     return fitting(SqlType.TEXT, false, column).apply(value, misfits);
   }
 
+  boolean isFromFolder(int column) {
+    return folders.containsKey(column);
+  }
+
+  Type typeOf(int column) {
+    return file.schema().getType(fields[column]);
+  }
+
+  boolean isFlat(int column) {
+    return typeOf(column).isPrimitive() && !typeOf(column).isRepetition(Type.Repetition.REPEATED);
+  }
+
+  LeafType leafType(int column) {
+    return new LeafType(typeOf(column).asPrimitiveType(), file.julianDates());
+  }
+
+  /** Returns the places of a field's stored columns. */
+  int[] leavesOf(int column) {
+    List<String[]> paths = file.schema().getPaths();
+    return IntStream.range(0, paths.size())
+        .filter(leaf -> paths.get(leaf)[0].equals(typeOf(column).getName()))
+        .toArray();
+  }
+
   Fitting fitting(SqlType from, boolean isNested, int column) {
     Column to = shape.columns().get(column);
     return new Fitting(from, isNested, to.type(), shape.parser().of(to.name(), false));

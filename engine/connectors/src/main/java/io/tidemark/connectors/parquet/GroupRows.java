@@ -135,45 +135,25 @@ public final class GroupRows {
         column, e.state(), "column \"%s\": %s".formatted(name, e.getMessage()), text);
   }
 
-  private Type typeOf(int column) {
-    return columns.file.schema().getType(columns.fields[column]);
-  }
-
-  private static boolean isFlat(Type type) {
-    return type.isPrimitive() && !type.isRepetition(Type.Repetition.REPEATED);
-  }
-
-  /** Returns the places of a field's stored columns. */
-  private int[] leavesOf(Type field) {
-    return IntStream.range(0, descriptors.size())
-        .filter(leaf -> descriptors.get(leaf).getPath()[0].equals(field.getName()))
-        .toArray();
-  }
-
   private boolean mayHaveMisfits(int column) {
     AtomicBoolean found = new AtomicBoolean();
     Misfits misfits = (_, _, _) -> found.set(true);
     if (columns.fields[column] < 0) {
       var _ = columns.constant(column, misfits);
       return found.get();
-    } else if (!isFlat(typeOf(column))) {
+    } else if (!columns.isFlat(column)) {
       return true;
     }
-    LeafType type = new LeafType(typeOf(column).asPrimitiveType(), columns.file.julianDates());
+    LeafType type = columns.leafType(column);
     Fitting fitting = columns.fitting(type.type, false, column);
-    Statistics<?> known = chunks.get(leavesOf(typeOf(column))[0]).getStatistics();
     if (fitting.takesAll()) {
       return false;
-    } else if (!type.isSignedNumber()
-        || !fitting.takesRanges()
-        || known == null
-        || !known.hasNonNullValue()) {
+    }
+    Statistics<?> known = chunks.get(columns.leavesOf(column)[0]).getStatistics();
+    Vector decoded = fitting.takesRanges() ? type.boundsIn(known, misfits) : null;
+    if (decoded == null) {
       return true;
     }
-    LongVector bounds = new LongVector();
-    bounds.add(((Number) known.genericGetMin()).longValue());
-    bounds.add(((Number) known.genericGetMax()).longValue());
-    Vector decoded = type.decode(bounds, 0, bounds.size, misfits);
     // Not all numbers between the infinities are times.
     boolean isEndless =
         decoded instanceof LongVector times
@@ -186,18 +166,15 @@ public final class GroupRows {
     if (columns.fields[column] < 0) {
       return new Constant(columns, column);
     }
-    Type type = typeOf(column);
+    Type type = columns.typeOf(column);
     List<LeafReader> readers = new ArrayList<>();
-    for (int leaf : leavesOf(type)) {
+    for (int leaf : columns.leavesOf(column)) {
       ColumnChunkMetaData chunk = chunks.get(leaf);
       readers.add(
           new LeafReader(
-              descriptors.get(leaf),
-              chunk.getValueCount(),
-              new ChunkPages(columns.file, chunk, memory),
-              memory));
+              descriptors.get(leaf), chunk, new ChunkPages(columns.file, chunk, memory), memory));
     }
-    if (!isFlat(type)) {
+    if (!columns.isFlat(column)) {
       memory.accept(2L * SLICE_BYTES);
       return new Nested(
           new NestedValues(type, readers, columns.file.julianDates()),
@@ -205,7 +182,7 @@ public final class GroupRows {
     } else if (readers.size() > 1) {
       throw new IOException("it has two columns of the name " + type.getName());
     }
-    LeafType leaf = new LeafType(type.asPrimitiveType(), columns.file.julianDates());
+    LeafType leaf = columns.leafType(column);
     return new Flat(readers.getFirst(), leaf, columns.fitting(leaf.type, false, column));
   }
 

@@ -15,6 +15,7 @@ import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class LeafReader {
   private final ColumnDescriptor column;
   private final boolean isNested;
   private final ChunkPages pages;
+  private final StatedValues stated;
   private final LongConsumer memory;
   private final int[] scratch;
   private long entriesLeft;
@@ -61,14 +63,16 @@ final class LeafReader {
   private int pageEntries;
   private @Nullable DataInputStream stream;
 
-  LeafReader(ColumnDescriptor column, long entries, ChunkPages pages, LongConsumer memory) {
+  LeafReader(
+      ColumnDescriptor column, ColumnChunkMetaData chunk, ChunkPages pages, LongConsumer memory) {
     this.column = column;
     this.pages = pages;
     this.memory = memory;
-    entriesLeft = entries;
+    entriesLeft = chunk.getValueCount();
     isNested = column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0;
+    stated = new StatedValues(chunk, isNested);
     values = PageValues.vectorFor(column);
-    int capacity = (int) Math.min(entries, BLOCK_ENTRIES);
+    int capacity = (int) Math.min(entriesLeft, BLOCK_ENTRIES);
     // The levels, the indexes, the values and a few slices of them.
     memory.accept(64L * capacity);
     definitions = new int[capacity];
@@ -100,6 +104,7 @@ final class LeafReader {
         open(header);
       } else {
         pages.skip(header);
+        stated.skip();
         left -= entriesOf(header);
         entriesLeft -= entriesOf(header);
       }
@@ -279,6 +284,7 @@ final class LeafReader {
       }
       pageValues.read(values, scratch);
     }
+    stated.check(values, count - present, count == entriesLeft);
     values.size = count;
     spread(present);
     at = 0;

@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.Arrays;
+import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -82,10 +83,20 @@ final class LeafType {
             && (stored == PrimitiveTypeName.INT96 ? julian.inInt96() : julian.inNumbers());
   }
 
-  /** Returns whether it is stored as a signed number, whose order is that of its meanings. */
-  boolean isSignedNumber() {
-    return (stored == PrimitiveTypeName.INT32 || stored == PrimitiveTypeName.INT64)
-        && !isUnsigned();
+  /**
+   * Returns the least and the greatest value that a footer states, or null unless they are signed
+   * numbers, whose order is that of their meanings.
+   */
+  @Nullable Vector boundsIn(Statistics<?> stated, Misfits misfits) {
+    if ((stored != PrimitiveTypeName.INT32 && stored != PrimitiveTypeName.INT64)
+        || isUnsigned()
+        || !stated.hasNonNullValue()) {
+      return null;
+    }
+    LongVector bounds = new LongVector();
+    bounds.add(((Number) stated.genericGetMin()).longValue());
+    bounds.add(((Number) stated.genericGetMax()).longValue());
+    return decode(bounds, 0, bounds.size, misfits);
   }
 
   private boolean isUnsigned() {

@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that an earlier release, or a rename that came late, may have left wrong state for a view, a
- * sink or an upsert source. The state is kept and stays up to date, but reads that depend on it
- * fail until it has been built again or an administrator has accepted it.
+ * Says that an earlier release, a late rename or a rewritten file may have left wrong state for a
+ * view, a sink or an upsert source. The state is kept and stays up to date, but reads that depend
+ * on it fail until it has been built again or an administrator has accepted it.
  *
  * @param cause for the user
  * @param operator the position in a view's graph, counted from 1, of the operator that no later

@@ -83,7 +83,7 @@ class FilesFaultsTest {
         run(sql, "CREATE TABLE back (id bigint)");
         run(
             sql,
-            "COPY back FROM 's3://backups/out/part-00000.parquet' (FORMAT parquet, %s)"
+            "COPY back FROM 's3://backups/out/part-00000.tidemark.parquet' (FORMAT parquet, %s)"
                 .formatted(store.replace(" = ", " ")));
         assertThat(run(sql, "TABLE back")).isEqualTo("" + ROWS);
 

@@ -1,0 +1,59 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.state.Migration;
+import io.tidemark.coordinator.state.Proposer;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import java.util.List;
+
+/**
+ * Logs what the {@linkplain SourceMonitor.Listing listings} have found, in one record with the
+ * marks of the views that this puts in doubt. It belongs to the leader's loop.
+ */
+public record ListAmendments(SourceWatch watch, Proposer proposer, Migration migration) {
+  public void step(CommittedEpoch committed) {
+    for (Relation.Source source : proposer.history().newestCatalog().sources()) {
+      SourceMonitor.Listing listing = watch.listing(source.id());
+      if (listing == null) {
+        continue;
+      }
+      Catalog catalog = proposer.history().newestCatalog();
+      SourceProgress read = committed.sources().get(source.id());
+      SourceMonitor.Amendment amendment =
+          listing.amend(
+              source,
+              read == null ? new long[0] : read.offsets(),
+              countersBefore(source, catalog, committed));
+      if (amendment != null) {
+        catalog = catalog.updating(amendment.source());
+        for (SourceMonitor.Doubt doubt : amendment.doubts()) {
+          catalog =
+              migration.mark(
+                  source,
+                  List.of(new Defect(doubt.cause(), 0, null)),
+                  owner -> owner.value() < doubt.countersBefore(),
+                  catalog);
+        }
+        proposer.define(catalog);
+      }
+    }
+  }
+
+  /** A view that still waits for the look will go by its outcome. */
+  private int countersBefore(Relation.Source source, Catalog catalog, CommittedEpoch committed) {
+    return catalog
+        .views()
+        .filter(view -> view.reads().contains(source.id()))
+        .filter(view ->
+            !view.building()
+                || committed.builds().containsKey(view.id())
+                || watch.mayHaveStarted(view.id()))
+        .mapToInt(view -> view.id().value() + 1)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.connectors.files;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.tidemark.connectors.SourceMonitor.Doubt;
+import io.tidemark.connectors.files.FoundFile.Fate;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out a source's next list from what one look has seen, so that no row counts twice in
+ * silence. A file may repeat another if it has the same contents, or if the other has left and
+ * their values' ranges meet, since that is all that a compaction shows. Only the user can tell
+ * more. So such a file is refused while it is new, and the views are put in doubt if it is too late
+ * for that.
+ */
+final class ListRevision {
+  final List<FoundFile> files;
+
+  private final FilePlace place;
+  private final FileNames expired;
+  private final FileNames distinct;
+  private final int countersBefore;
+
+  /** The listed files that are not where and what they were. */
+  private final BitSet missing = new BitSet();
+
+  /** Those for which a new file has been refused. Putting them back must not let that in. */
+  private final BitSet rivalled = new BitSet();
+
+  /** Those that seem only to have moved, and wait for the user's word on their copy. */
+  private final BitSet copied = new BitSet();
+
+  /** The first cause for each bound of the views' ids. */
+  private final SortedMap<Integer, String> doubts = new TreeMap<>();
+
+  private @Nullable String refusal;
+
+  /** Begins with the list as it is. Only the views below an id may have counted rows. */
+  ListRevision(
+      FilePlace place,
+      FileNames expired,
+      FileNames distinct,
+      List<FoundFile> listed,
+      int countersBefore) {
+    this.place = place;
+    this.expired = expired;
+    this.distinct = distinct;
+    this.countersBefore = countersBefore;
+    files = new ArrayList<>(listed);
+  }
+
+  /** Takes a file's rows out of the log for good. If it is found again, it is a new one. */
+  void strike(int index) {
+    FoundFile file = files.get(index);
+    int counters = file.hasRows() ? countersBefore : 0;
+    files.set(index, file.voided(counters));
+    doubt(
+        counters,
+        "it may have counted rows of %s, which its source now skips".formatted(urlOf(file)));
+  }
+
+  void replace(int index, FoundFile same) {
+    files.set(index, same.withTurns(files.get(index).groupTurns()));
+    missing.clear(index);
+  }
+
+  void miss(int index) {
+    missing.set(index);
+  }
+
+  /** Ends the revision with the files that the list lacks. */
+  void finish(List<FileInspector.Finding> found) {
+    ListMultimap<FoundFile.Likeness, Integer> alike = ArrayListMultimap.create();
+    for (int i = 0; i < files.size(); i++) {
+      alike.put(files.get(i).likeness(), i);
+    }
+    List<FileInspector.Finding> fresh =
+        found.stream().filter(each -> !followsMove(each.file(), alike)).toList();
+    int[] left = IntStream.range(0, files.size()).filter(this::mayLiveOn).toArray();
+    int listed = files.size();
+    List<FileInspector.Finding> taken = new ArrayList<>();
+    for (FileInspector.Finding each : fresh) {
+      FoundFile file = each.file();
+      List<Integer> copies = alike.get(file.likeness());
+      if (distinct.has(file.name()) || !(isCopy(file, copies) || isRewrite(file, left))) {
+        doubtStruck(file, copies, left);
+        copies.add(files.size());
+        files.add(file);
+        taken.add(each);
+      }
+    }
+    deal(taken, listed);
+    for (int i = 0; i < listed; i++) {
+      settle(i);
+    }
+  }
+
+  /** Returns why the first file was left out that may repeat another, if any was. */
+  List<ObjectStoreFailure> refusals() {
+    return refusal == null ? List.of() : List.of(ObjectStoreFailure.loss(refusal));
+  }
+
+  List<Doubt> doubts() {
+    return doubts.entrySet().stream()
+        .map(each -> new Doubt(each.getValue(), each.getKey()))
+        .toList();
+  }
+
+  private boolean followsMove(FoundFile file, ListMultimap<FoundFile.Likeness, Integer> alike) {
+    for (int i : alike.get(file.likeness())) {
+      if (missing.get(i) && files.get(i).isSurely(file) && !distinct.has(file.name())) {
+        replace(i, file);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a file has left, and its rows, which views may have, can be in another. */
+  private boolean mayLiveOn(int index) {
+    FoundFile file = files.get(index);
+    return (missing.get(index) || file.fate() == Fate.GONE || file.countersBefore() > 0)
+        && !expired.has(file.name());
+  }
+
+  private boolean isCopy(FoundFile file, List<Integer> alike) {
+    for (int i : alike) {
+      if (!files.get(i).isVoid() && files.get(i).mayShareRowWith(file)) {
+        copied.set(i);
+        return refuse(
+            "%s may be a copy of %s; if it is, delete it or name it in the option skip_files, and if its rows are to count too, name it in distinct_files",
+            file, i);
+      }
+    }
+    return false;
+  }
+
+  private boolean isRewrite(FoundFile file, int[] left) {
+    boolean isRefused = false;
+    for (int i : left) {
+      if (!files.get(i).isVoid() && files.get(i).mayShareRowWith(file)) {
+        isRefused =
+            refuse(
+                "%s may have rows of %s, which has been deleted or changed; if so, as after a compaction, name either the new files or the old ones in the option skip_files, and otherwise name the old ones in expired_files",
+                file, i);
+      }
+    }
+    return isRefused;
+  }
+
+  private boolean refuse(String format, FoundFile file, int rival) {
+    rivalled.set(rival);
+    refusal = refusal == null ? format.formatted(urlOf(file), urlOf(files.get(rival))) : refusal;
+    return true;
+  }
+
+  /** A user may have accepted views that kept the rows of a file which was then skipped. */
+  private void doubtStruck(FoundFile file, List<Integer> alike, int[] left) {
+    IntStream.concat(alike.stream().mapToInt(Integer::intValue), IntStream.of(left))
+        .mapToObj(files::get)
+        .filter(old -> old.isVoid() && old.mayShareRowWith(file))
+        .filter(_ -> !distinct.has(file.name()))
+        .forEach(old ->
+            doubt(
+                old.countersBefore(),
+                "it has kept the rows that it had of %s, which was skipped, and %s may have them again"
+                    .formatted(urlOf(old), urlOf(file))));
+  }
+
+  private void settle(int index) {
+    FoundFile file = files.get(index);
+    if (file.fate() == Fate.GONE && !missing.get(index) && !rivalled.get(index)) {
+      files.set(index, file.with(Fate.PRESENT));
+    } else if (file.fate() == Fate.PRESENT && missing.get(index) && !copied.get(index)) {
+      files.set(index, file.with(Fate.GONE));
+      if (countersBefore > 0 && !doubts.containsKey(countersBefore) && mayLiveOn(index)) {
+        doubtRewritten(index);
+      }
+    }
+  }
+
+  /** The rewrite comes before the delete, and so may have been counted as a new file. */
+  private void doubtRewritten(int index) {
+    FoundFile gone = files.get(index);
+    for (int i = files.size() - 1; i >= 0; i--) {
+      FoundFile other = files.get(i);
+      if (i != index
+          && !other.isVoid()
+          && other.mayShareRowWith(gone)
+          && !distinct.has(other.name())) {
+        doubt(
+            countersBefore,
+            "%s has been deleted or changed, and %s may have brought its rows a second time (after a compaction, first name the old files in the source's option skip_files, and if files only expire, in expired_files)"
+                .formatted(urlOf(gone), urlOf(other)));
+        return;
+      }
+    }
+  }
+
+  private void doubt(int counters, String cause) {
+    if (counters > 0) {
+      doubts.putIfAbsent(counters, cause);
+    }
+  }
+
+  /**
+   * Gives the groups of the files from an index on their turns: by their times and only then by
+   * their names, or a partition that has had October would find February late.
+   */
+  private void deal(List<FileInspector.Finding> found, int first) {
+    record Group(long micros, int[] turns, int index) {}
+    int turn = files.stream().limit(first).mapToInt(file -> file.groupRows().length).sum();
+    List<Group> groups = new ArrayList<>();
+    for (int i = 0; i < found.size(); i++) {
+      long[] micros = found.get(i).groupMicros();
+      int[] turns = new int[micros.length];
+      for (int group = 0; group < turns.length; group++) {
+        groups.add(new Group(micros[group], turns, group));
+      }
+      files.set(first + i, files.get(first + i).withTurns(turns));
+    }
+    groups.sort(Comparator.comparingLong(Group::micros));
+    for (Group group : groups) {
+      group.turns[group.index] = turn++;
+    }
+  }
+
+  private String urlOf(FoundFile file) {
+    return place.urlOf(file.name());
+  }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.connectors.parquet;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableLongArray;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.parquet.column.statistics.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a file's values lie, as far as its footer and its folders tell. Two files whose ranges do
+ * not meet in some column cannot have a row in common.
+ *
+ * @param triples a column, its least value and its greatest, in the order of the columns. It is a
+ *     stored format.
+ */
+public record ValueRanges(ImmutableLongArray triples) {
+  /** A source's list has them for each file. */
+  private static final int MOST_FIELDS = 6;
+
+  /** Takes the folders' values, and the first fields of whole numbers or times without a NULL. */
+  public static ValueRanges of(FileColumns columns) {
+    return ParquetInput.naming(
+        columns.file.url,
+        () -> {
+          ImmutableLongArray.Builder triples = ImmutableLongArray.builder();
+          int fields = 0;
+          for (int column = 0; column < columns.fields.length; column++) {
+            boolean isField = columns.fields[column] >= 0;
+            LongSummaryStatistics range =
+                !isField
+                    ? ofFolder(columns, column)
+                    : fields < MOST_FIELDS ? ofField(columns, column) : null;
+            if (range != null) {
+              triples.add(column).add(range.getMin()).add(range.getMax());
+              fields += isField ? 1 : 0;
+            }
+          }
+          return new ValueRanges(triples.build());
+        });
+  }
+
+  private static @Nullable LongSummaryStatistics ofFolder(FileColumns columns, int column) {
+    if (!columns.isFromFolder(column)) {
+      return null;
+    }
+    Vector value = columns.constant(column, (_, _, _) -> {});
+    SqlType.Kind kind = columns.shape.columns().get(column).type().kind();
+    LongSummaryStatistics range = new LongSummaryStatistics();
+    if (value.isNull(0)) {
+      return null;
+    } else if (value instanceof LongVector number) {
+      range.accept(number.values[0]);
+    } else if (value instanceof BytesVector text
+        && (kind == SqlType.Kind.TEXT || kind == SqlType.Kind.VARCHAR)) {
+      // No field of text has a range, so this only meets other folders'.
+      range.accept(
+          Hashing.farmHashFingerprint64()
+              .hashBytes(text.data, text.starts[0], text.lengths[0])
+              .asLong());
+    }
+    return range.getCount() == 0 ? null : range;
+  }
+
+  private static @Nullable LongSummaryStatistics ofField(FileColumns columns, int column) {
+    if (!columns.isFlat(column)) {
+      return null;
+    }
+    LeafType type = columns.leafType(column);
+    Fitting fitting = columns.fitting(type.type, false, column);
+    int leaf = columns.leavesOf(column)[0];
+    AtomicBoolean hasMisfit = new AtomicBoolean();
+    Misfits misfits = (_, _, _) -> hasMisfit.set(true);
+    LongSummaryStatistics range = new LongSummaryStatistics();
+    for (var group : columns.file.groups()) {
+      if (group.getRowCount() == 0) {
+        continue;
+      }
+      Statistics<?> stated = group.getColumns().get(leaf).getStatistics();
+      Vector bounds = fitting.takesRanges() ? type.boundsIn(stated, misfits) : null;
+      if (bounds == null
+          || stated.getNumNulls() != 0
+          || !(fitting.apply(bounds, misfits) instanceof LongVector fitted)
+          || hasMisfit.get()) {
+        return null;
+      }
+      range.accept(fitted.values[0]);
+      range.accept(fitted.values[1]);
+    }
+    return range.getCount() == 0 ? null : range;
+  }
+
+  /** Returns false if it is certain that no row of the one file equals a row of the other. */
+  public boolean meet(ValueRanges other) {
+    ImmutableLongArray others = other.triples;
+    for (int i = 0, j = 0; i < triples.length() && j < others.length(); ) {
+      int order = Long.compare(triples.get(i), others.get(j));
+      if (order == 0
+          && (triples.get(i + 2) < others.get(j + 1) || others.get(j + 2) < triples.get(i + 1))) {
+        return false;
+      }
+      i += order <= 0 ? 3 : 0;
+      j += order >= 0 ? 3 : 0;
+    }
+    return true;
+  }
+}
