@@ -8,8 +8,6 @@ import java.util.Arrays;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.values.ValuesReader;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesReader;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
@@ -129,14 +127,11 @@ public final class ColumnCursor {
       for (byte definition : definitions) {
         values += definition == defined ? 1 : 0;
       }
-      ValuesReader reader = new DeltaBinaryPackingValuesReader();
-      reader.initFromPage(data.getNum_values(), page);
+      DeltaBlocks deltas = new DeltaBlocks(bytes, (int) page.position(), size);
       numbers = new long[values];
-      for (int i = 0; i < values; i++) {
-        numbers[i] = reader.readLong();
-      }
+      deltas.read(numbers);
       value = 0;
-      nextStart = size - page.available();
+      nextStart = deltas.at;
       entry = 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
