@@ -73,6 +73,13 @@ record Fitting(SqlType from, boolean isNested, SqlType to, ValueParser parser) {
         || (from.kind() == to.kind() && (to.kind() == Kind.DATE || to.kind() == Kind.TIME));
   }
 
+  /**
+   * Returns whether all of a dictionary's stored values are text that the column takes as it is.
+   */
+  boolean takesWords(Vector dictionary) {
+    return (to.kind() == Kind.TEXT || to.kind() == Kind.VARCHAR) && fitsInPlace(dictionary);
+  }
+
   /** Returns the values in the column's type. It may change and return the given vector. */
   Vector apply(Vector values, Misfits misfits) {
     if (isWhole(from) && to.kind() == Kind.NUMERIC) {

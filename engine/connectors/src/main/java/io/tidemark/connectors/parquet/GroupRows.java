@@ -198,7 +198,22 @@ public final class GroupRows {
     return count;
   }
 
-  private record Flat(LeafReader reader, LeafType type, Fitting fitting) implements Field {
+  private static final class Flat implements Field {
+    private final LeafReader reader;
+    private final LeafType type;
+    private final Fitting fitting;
+
+    /**
+     * Whether all words of its one dictionary fit, once that is known. It spares each row a check.
+     */
+    private @Nullable Boolean takesWords;
+
+    Flat(LeafReader reader, LeafType type, Fitting fitting) {
+      this.reader = reader;
+      this.type = type;
+      this.fitting = fitting;
+    }
+
     @Override
     public void skip(int rows) throws IOException {
       reader.skip(rows);
@@ -213,7 +228,15 @@ public final class GroupRows {
     @Override
     public Vector take(int rows, Misfits misfits) {
       reader.at += rows;
-      return fitting.apply(type.decode(reader.values, reader.at - rows, rows, misfits), misfits);
+      Vector values = type.decode(reader.values, reader.at - rows, rows, misfits);
+      Vector dictionary = reader.dictionaryOfBlock();
+      if (dictionary != null) {
+        takesWords = takesWords == null ? fitting.takesWords(dictionary) : takesWords;
+        if (takesWords) {
+          return values;
+        }
+      }
+      return fitting.apply(values, misfits);
     }
   }
 

@@ -95,6 +95,13 @@ final class LeafReader {
     return values.size - at;
   }
 
+  /** Returns the dictionary that has all of the block's values, if there is one. */
+  @Nullable Vector dictionaryOfBlock() {
+    return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY
+        ? dictionary
+        : null;
+  }
+
   /** Passes the first entries, and unpacks no page that has only those. */
   void skip(long entries) throws IOException {
     long left = entries;
@@ -140,7 +147,9 @@ final class LeafReader {
 
   private void readDictionary(PageHeader header) throws IOException {
     int count = requireNonNull(header.dictionary_page_header).num_values;
-    if (count < 0 || count > (long) Byte.SIZE * header.uncompressed_page_size) {
+    if (dictionary != null
+        || count < 0
+        || count > (long) Byte.SIZE * header.uncompressed_page_size) {
       throw new IOException("a dictionary's header is damaged");
     }
     memory.accept(header.uncompressed_page_size + (long) BYTES_PER_VALUE * count);
