@@ -138,6 +138,7 @@ public final class PostgresSource {
     PGProperty.APPLICATION_NAME.set(properties, applicationName);
     PGProperty.REPLICATION.set(properties, "database");
     PGProperty.PREFER_QUERY_MODE.set(properties, "simple");
+    PGProperty.SOCKET_FACTORY.set(properties, BatchingSockets.class.getName());
     return open(properties);
   }
 
