@@ -2,6 +2,8 @@ package io.tidemark.coordinator.backup;
 
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Contents;
@@ -148,7 +150,17 @@ final class BackupRounds {
   private boolean isDue(CommittedEpoch served) {
     Point newest = last.newest();
     return (newest == null || served.epoch() > newest.epoch())
-        && context.nanos() - begunNanos >= (last.contents() == null ? RETRY_NANOS : PERIOD_NANOS);
+        && context.nanos() - begunNanos >= (last.contents() == null ? RETRY_NANOS : periodNanos(served));
+  }
+
+  /**
+   * A copy cannot read tables that have a part of an upstream transaction, so a round waits a while
+   * for the rest. It does not wait for ever, since all other tables would have no points meanwhile.
+   */
+  static long periodNanos(CommittedEpoch served) {
+    boolean isWorthWaiting =
+        RelationStatus.all(HalfApplied.class, served.errors()).anyMatch(HalfApplied::isMoving);
+    return isWorthWaiting ? 2 * PERIOD_NANOS : PERIOD_NANOS;
   }
 
   private long next() {

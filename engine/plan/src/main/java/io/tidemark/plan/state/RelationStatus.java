@@ -1,5 +1,6 @@
 package io.tidemark.plan.state;
 
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Formerly;
 import io.tidemark.types.RelationId;
@@ -346,6 +347,9 @@ public sealed interface RelationStatus {
   private String describe(String name) {
     return switch (this) {
       case Blocked _, Uncompared _ -> message();
+      case HalfApplied half when !half.isMoving() ->
+          "%s to \"%s\", which was last current at %s; resume the source, or restore a backup of that time"
+              .formatted(message(), name, Instant.ofEpochMilli(half.wholeMillis()));
       case TableLock _, HalfApplied _ ->
           "%s to \"%s\" at this epoch; try a later one".formatted(message(), name);
       case WorkLeft _, OverQuota _, Skewed _, AheadOfTime _ ->
