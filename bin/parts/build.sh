@@ -54,7 +54,7 @@ current_build() (
 
 # Builds the checkout in place, and hands over to testing/runner.
 run_tests() {
-  local argument build=true full=true maven=() runner=()
+  local argument build=true full=true installer maven=() runner=()
   for argument in "$@"; do
     case $argument in
       --no-build) build=false ;;
@@ -66,8 +66,8 @@ run_tests() {
   done
   cd "$home" || exit
   if $full; then
-    install_test_tools
-    "$TEST_TOOLS/ruff/bin/ruff" check --quiet --no-cache testing/known-bugs deploy/dbt
+    install_test_tools &
+    installer=$!
     # A full run has the checks in CheckedBuildTest, so that no other test waits for them.
     maven+=(-Dquick)
   fi
@@ -81,6 +81,8 @@ run_tests() {
   if $full; then
     # The cache of classes saves a third of each node's start. Without it they only start more slowly.
     TIDEMARK_BUILD=$home "$home/bin/tidemark" prepare >/dev/null 2>&1 || true
+    wait "$installer" || fail "what the tests need could not be installed"
+    "$TEST_TOOLS/ruff/bin/ruff" check --quiet --no-cache testing/known-bugs deploy/dbt
   fi
   exec "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx512m \
     -cp "$(class_path "$home" testing/runner)" io.tidemark.runner.Runner ${runner[@]+"${runner[@]}"}

@@ -150,7 +150,8 @@ final class BackupRounds {
   private boolean isDue(CommittedEpoch served) {
     Point newest = last.newest();
     return (newest == null || served.epoch() > newest.epoch())
-        && context.nanos() - begunNanos >= (last.contents() == null ? RETRY_NANOS : periodNanos(served));
+        && context.nanos() - begunNanos
+            >= (last.contents() == null ? RETRY_NANOS : periodNanos(served));
   }
 
   /**

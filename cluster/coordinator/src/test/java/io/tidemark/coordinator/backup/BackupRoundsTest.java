@@ -2,9 +2,9 @@ package io.tidemark.coordinator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.types.RelationId;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +27,7 @@ class BackupRoundsTest {
   @Test
   void aSourceThatStandsDelaysNoPointAndItsErrorNamesTheTimeToRestore() {
     assertThat(periodWith(half(false))).hasSeconds(3);
-    assertThat(half(false).in("stock")).hasMessageContaining("last current at 1970-01-02T00:00:00Z");
+    assertThat(half(false).in("stock"))
+        .hasMessageContaining("last current at 1970-01-02T00:00:00Z");
   }
 }

@@ -1,11 +1,11 @@
 package io.tidemark.plan.state;
 
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Formerly;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
