@@ -78,3 +78,16 @@ Freshness did not tell them apart, with a p99 of 5.3, 2.4 and 2.8 s against 2.4,
 ## A node that returns
 
 It was started 10 s after its kill, and began to load 8 s later. It was in service after 17 s, and had its first weight after 32 s. Compilers took 30 to 45% of its CPU meanwhile, and its gateway 17%.
+
+## A recovery beside a slow disk
+
+One of three nodes is lost while another takes up to 1.2 s for each fsync. Every record of the log and every epoch then needs that disk. In the simulation, a write that came at the loss took over 10 s under 8 of 12 seeds, and up to 17.6 s.
+**We had guessed that the slow node had to catch up. It had all epochs already.** A trace of the messages showed three other causes.
+
+| Cause | Fix |
+| --- | --- |
+| No epoch goes on while a placement is being logged. The slow node got its leads one at a time, and each move was due as soon as the last was in the log, so five came before the first barrier. | No work moves between a generation's start and its first commit. |
+| A write was valid for 2 s from the last commit. It came late for the first epoch after any longer gap, and that refusal had to commit before the write was sent again. | The time since the gateway heard of that commit is added, up to the same 16 s as before. |
+| The new leader named the slow node, and rolled back since that was slow to hand its leads over. The next generation needed its disk just as much. | No such rollback while a shard needs that worker's replica. |
+
+With the first two, 2 of 40 seeds took over 10 s. With all three, 100 seeds took 2.1 to 9.2 s, with a median of 4.9. What is left is about eight fsyncs in a row, and elections that are given up after 0.2 to 0.6 s, before the slow voter has stored its vote.

@@ -9,7 +9,7 @@ A commit that had passed all tests failed two of them in its next run, and four 
 | `ConsoleTest`, a paused sink's age | The age rose only if the pause came before the sink's first send. | The test gives the sink a change to owe. |
 | `ReplaceTest`, the deepest plans | **A defect.** A new view was compiled by whichever thread found its confirmation complete. A session's thread has a small stack, and Jackson's handling of the overflow left one of its classes unusable until a restart. A trace showed one view of three compiled there. | Sessions hand their DDL on through a planner's thread, which has a large stack. The overflow itself was not reproduced. |
 | `ClusterSimulationTest`, seed 6 with groups, once other changes had reordered it | **A defect.** Lost packets held an epoch open for 4.8 s. Its plan said that a disk was full, so 19 writes were refused, although most came after it had room again. | Writes go by the newest plan that the worker has. If that one is late too, the same can happen. The first fix still took a budget of 0 for a full disk, which the last plan before a stop has too, and 42 seeds failed. |
-| `GrayFailuresTest`, a lost disk beside a slow one, at 8b28f299a | **Open, as R144.** The first fix of the deepest plans added a task to the router's loop, which changed every random delay after it. A write then took 12.6 s, where the limit is 10 and it had taken 9.3. The first epoch waits 5 to 7 s for the slow node to catch up, and we did not trace that. | None. The task moved to the gateway, so the test has its earlier schedule again, and passes by luck. |
+| `GrayFailuresTest`, a lost disk beside a slow one, at 8b28f299a | The first fix of the deepest plans added a task to the router's loop, which changed every random delay after it. A write then took 12.6 s, where the limit is 10 and it had taken 9.3. Half of all seeds failed. | At first the task only moved to the gateway, and the test passed by luck. [Three causes](../after-a-fault.md#a-recovery-beside-a-slow-disk) were then fixed, and the task is back. |
 
 For the first, a fixed wait of 5 s was the simpler option. It is one more guess about time, and would have delayed every true stop.
 

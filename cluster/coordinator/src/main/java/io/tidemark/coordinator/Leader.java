@@ -471,7 +471,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             driver.windDown();
             phase = new Abdicating(driver);
           } else {
-            adjust(driver.isSettled());
+            adjust(driver.isSettled() && !isFirstCommitDue());
           }
         }
       }
@@ -492,6 +492,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       // While commits wait, no further notice would tell a replica that it is behind.
       notifier.committed();
     }
+  }
+
+  /**
+   * Returns whether the generation has all that it needs for its first commit, but not that commit.
+   * No epoch goes on while a placement is logged, so on a slow log one move after another would put
+   * it off.
+   */
+  private boolean isFirstCommitDue() {
+    return proposed.generation() != state.placement().generation()
+        && !replicas().lacksReplicas()
+        && !areHeldBack();
   }
 
   /** Starts a recovery, and returns false, if the uncommitted epochs cannot be finished. */

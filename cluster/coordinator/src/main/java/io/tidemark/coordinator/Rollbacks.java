@@ -71,9 +71,13 @@ final class Rollbacks {
             "%s are cut off from %d other workers".formatted(cut.smaller(), cut.larger().size()));
   }
 
-  /** A stop that goes on counts as part of the wait, since nothing is handed over meanwhile. */
+  /**
+   * A stop that goes on counts as part of the wait, since nothing is handed over meanwhile. While a
+   * shard needs a worker's replica, the next generation would wait for that worker too.
+   */
   private Optional<String> judgeHandOver(EpochDriver driver) {
     return driver.finishing().stream()
+        .filter(node -> !placements.index(state.placement()).inSync().containsKey(node))
         .filter(node ->
             StallDetector.isSlowToHandOver(
                 trust

@@ -205,11 +205,12 @@ final class DefinitionChanges {
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return cluster
         .confirmed(loop)
-        .thenCompose(snapshot ->
+        // After a quick answer this would run on the caller's stack, which a deep view overflows.
+        .thenComposeAsync(snapshot ->
             ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
                 ? planAside(ddl, cautious, snapshot, cancel)
                     .thenComposeAsync(planned -> commands.define(planned, author, cancel), loop)
-                : commands.define(plan(ddl, cautious, snapshot), author, cancel))
+                : commands.define(plan(ddl, cautious, snapshot), author, cancel), loop)
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }

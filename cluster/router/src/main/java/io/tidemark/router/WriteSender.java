@@ -7,7 +7,10 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
+import io.tidemark.plan.state.WriteDoubt;
+
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -25,6 +28,7 @@ final class WriteSender implements Consumer<RequestId> {
   private static final int LARGE_BYTES = 1 << 20;
 
   private final Network network;
+  private final Clock clock;
   private final EpochFeed feed;
   private final Offer offer;
   private @Nullable NodeId receiver;
@@ -34,7 +38,7 @@ final class WriteSender implements Consumer<RequestId> {
   /**
    * One try at having a request run.
    *
-   * @param validity for how long after the newest committed epoch it may begin. It is null for a
+   * @param validity for how long after it is sent it may begin. It is null for a
    *     question, which is neither late nor withdrawn.
    * @param cancel completes once its client no longer waits
    */
@@ -44,7 +48,8 @@ final class WriteSender implements Consumer<RequestId> {
       @Nullable Duration validity,
       CompletableFuture<?> cancel) {}
 
-  WriteSender(Network network, EpochFeed feed, Offer offer) {
+  WriteSender(Network network, Clock clock, EpochFeed feed, Offer offer) {
+    this.clock = clock;
     this.network = network;
     this.feed = feed;
     this.offer = offer;
@@ -57,9 +62,7 @@ final class WriteSender implements Consumer<RequestId> {
     EpochSnapshot newest = requireNonNull(feed.newest());
     long nowMicros = newest.timeMicros();
     long deadlineMicros =
-        offer.validity == null
-            ? Long.MAX_VALUE
-            : nowMicros + TimeUnit.MICROSECONDS.convert(offer.validity);
+        offer.validity == null ? Long.MAX_VALUE : deadlineMicros(newest, offer.validity);
     boolean isAwaited = !offer.cancel.isDone();
     withdrawn |= !isAwaited && offer.validity != null;
     withdrawn |=
@@ -83,5 +86,15 @@ final class WriteSender implements Consumer<RequestId> {
                 isAwaited ? nowMicros : 0,
                 newest.catalog().timeResets(),
                 isRepeat));
+  }
+
+  /**
+   * The time without commits does not count against a write, which would then be late for the first
+   * epoch after a recovery, and wait for a second commit.
+   */
+  private long deadlineMicros(EpochSnapshot newest, Duration validity) {
+    long nanos = validity.toNanos() + clock.nanos() - newest.heardNanos();
+    return newest.timeMicros()
+        + TimeUnit.NANOSECONDS.toMicros(Math.min(nanos, WriteDoubt.DELAY.toNanos()));
   }
 }

@@ -36,6 +36,7 @@ class GrayFailuresTest {
   private final EventLog wires = new EventLog(5);
   private Payments nodes;
   private final long[] served = new long[5];
+  private long seed = 1;
   private int leader;
   private long struckMillis;
 
@@ -203,6 +204,17 @@ class GrayFailuresTest {
   @ParameterizedTest
   @CsvSource({"3, STUTTER", "3, SLOW_FSYNC", "3, SLOW_LINKS", "5, HARD_STUTTER", "5, NARROW_LINKS"})
   void commitsGoOnWhenAnotherNodeLosesItsDiskWhileOneIsOut(int count, GrayFault fault) {
+    assertCommitsGoOnAfterALoss(count, fault);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7})
+  void aRecoveryWaitsForASlowDiskOnlyAFewTimes(long otherSeed) {
+    seed = otherSeed;
+    assertCommitsGoOnAfterALoss(3, GrayFault.SLOW_FSYNC);
+  }
+
+  private void assertCommitsGoOnAfterALoss(int count, GrayFault fault) {
     start(new Shape(count, 15, WorkerGroups.GROUPED_FROM, 1));
     strike(fault, count - 1);
     nodes.simulation.runFor(ofSeconds(6));
@@ -307,7 +319,7 @@ class GrayFailuresTest {
   }
 
   private void start(Shape shape) {
-    nodes = new Payments(shape, Map.of("wires", wires));
+    nodes = new Payments(shape, Map.of("wires", wires), seed);
     wires.timeArrivalsBy(nodes.simulation::now);
     nodes.runAndWait(Bank.SCHEMA.getFirst());
     nodes.runAndWait(

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 final class Payments {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  final Simulation simulation = new Simulation(1);
+  final Simulation simulation;
   final SimulatedCluster cluster;
 
   Payments(SimulatedCluster.Shape shape) {
@@ -27,6 +27,11 @@ final class Payments {
   }
 
   Payments(SimulatedCluster.Shape shape, Map<String, EventLog> logs) {
+    this(shape, logs, 1);
+  }
+
+  Payments(SimulatedCluster.Shape shape, Map<String, EventLog> logs, long seed) {
+    simulation = new Simulation(seed);
     cluster = new SimulatedCluster(simulation, shape, logs);
     simulation.runFor(Duration.ofSeconds(2));
     outcome(session(0).define("CREATE TABLE payments (id BIGINT)"));

@@ -11,10 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Checks a transaction's DDL, and has the cluster commit it together with the writes. The cluster
- * may compile views on the thread that calls it, and a deep one would overflow a session's stack.
- */
+/** Checks a transaction's DDL, and has the cluster commit it together with the writes. */
 record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
@@ -26,8 +23,7 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
     return services
         .sourceChecks()
         .apply(ddl, before, after)
-        .thenComposeAsync(
-            checked -> services.cluster().execute(signed(checked), cancel), services.background())
+        .thenCompose(checked -> services.cluster().execute(signed(checked), cancel))
         .thenCompose(_ -> releaseSlots(before));
   }
 
@@ -48,12 +44,8 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
             services.background())
-        .thenComposeAsync(
-            checked ->
-                services
-                    .cluster()
-                    .commit(checked, ids -> request(writes, ids), cancel, lockTimeout),
-            services.background())
+        .thenCompose(checked ->
+            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout))
         .thenCompose(_ -> releaseSlots(pending.start()));
   }
 
