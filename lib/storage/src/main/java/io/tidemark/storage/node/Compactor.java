@@ -234,6 +234,7 @@ final class Compactor {
   }
 
   private void limitLogFiles(long allowance) {
+    files.allowLog(allowance);
     long reservedBytes = files.folder.reservedBytes();
     long copyableBytes =
         reservedBytes == 0 ? MAX_LOG_FILE_BYTES : Math.min(reservedBytes / 4, MAX_LOG_FILE_BYTES);

@@ -59,6 +59,7 @@ final class NodeFiles {
 
   private volatile long keptForMergesBytes;
   private volatile long keptAt;
+  private volatile long logAllowanceBytes = 1;
   private volatile boolean isReserveLow;
   private volatile boolean isClosed;
 
@@ -129,6 +130,16 @@ final class NodeFiles {
    */
   long freeBytes() {
     return Math.max(0, unreservedBytes() - keptBytes());
+  }
+
+  /** Notes how large the log may be at present. */
+  void allowLog(long bytes) {
+    logAllowanceBytes = Math.max(1, bytes);
+  }
+
+  /** Returns the share of that which has been logged since a position. */
+  double logShareSince(long position) {
+    return (double) (log.end() - position) / logAllowanceBytes;
   }
 
   /** Sets how much of the free space tables must leave for merges. */

@@ -30,6 +30,12 @@ public final class EpochState {
   /** Set before the horizon passes it, from when on some of its rows are in the histories. */
   volatile boolean pinned;
 
+  /** Whether the horizon has waited for it, so that only a pin keeps it in the undo log. */
+  volatile boolean isAwaited;
+
+  /** Whether a scan has read it since then. */
+  volatile boolean isScanned;
+
   /**
    * The one segment that holds all of this pin, once memory has stopped keeping versions for it. It
    * is set while readers are excluded, and the replica's stack holds it until the epoch is gone.

@@ -2,6 +2,7 @@ package io.tidemark.storage.shard;
 
 import io.tidemark.storage.memory.Budget;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * Holds a replica's horizon at a new pin, so that the undo log keeps what the pin sees at no cost
@@ -9,6 +10,10 @@ import java.util.List;
  * first, the replica's next checkpoint is taken at the pin and stays as its archive. If few do, or
  * memory is short, the horizon goes on and the history keeps the changed rows. It belongs to
  * whoever holds the monitor of the tables.
+ *
+ * <p>A long undo log slows only the scans that go through it. So pins that nobody scans, as those
+ * of a silent gateway, wait for as long as memory and the node's log have room. A short stop then
+ * costs no copies, and a long one none while the other nodes take its work over.
  */
 final class PinWait {
   /** After this many epochs without an archive, so few rows change that a history is cheap. */
@@ -32,6 +37,9 @@ final class PinWait {
   private Horizon wanted = new Horizon(0, new long[0]);
   private volatile boolean needsArchive;
 
+  /** How large the undo log of this wait has become while there was room for that. */
+  private long toleratedBytes;
+
   PinWait(Tables tables, EpochChain chain, Budget budget) {
     this.tables = tables;
     this.chain = chain;
@@ -47,11 +55,17 @@ final class PinWait {
    * Returns how far towards the target the horizon goes now.
    *
    * @param isNeeded whether a table cannot be freed until it gets there
+   * @param logShare tells how much of the log's allowance has been used since a position
    */
-  Horizon limit(Horizon target, long rowMemory, boolean isNeeded) {
+  Horizon limit(Horizon target, long rowMemory, boolean isNeeded, LongToDoubleFunction logShare) {
     wanted = target;
     needsArchive = false;
-    return budget.needsEviction() ? target : fewDeletionsOf(byPins(target, rowMemory, isNeeded));
+    Horizon next =
+        budget.needsEviction()
+            ? target
+            : fewDeletionsOf(byPins(target, rowMemory, isNeeded, logShare));
+    toleratedBytes = next.epoch() > chain.horizon().number() ? 0 : toleratedBytes;
+    return next;
   }
 
   /**
@@ -70,7 +84,7 @@ final class PinWait {
     return target;
   }
 
-  private Horizon byPins(Horizon target, long rowMemory, boolean isNeeded) {
+  private Horizon byPins(Horizon target, long rowMemory, boolean isNeeded, LongToDoubleFunction logShare) {
     if (target.pins().length == 0) {
       return target;
     }
@@ -88,11 +102,15 @@ final class PinWait {
     if (waiting.isEmpty()) {
       return target;
     }
+    waiting.forEach(each -> each.isAwaited = true);
     EpochState pin = waiting.getFirst();
     long undoBytes = tables.undo.heldBytes();
-    // From 3/8 to 7/8, so that the replicas of a node do not all write their archives at once.
-    long limitBytes = rowMemory * (24 + tables.shard % 32) / 64;
+    long limitBytes = (long) (rowMemory * ownShare());
     boolean isWorthAFile = limitBytes >= budget.smallestArchiveBytes();
+    if (isWorthAFile && mayGrowFor(waiting, logShare)) {
+      toleratedBytes = undoBytes;
+    }
+    limitBytes = Math.max(limitBytes, toleratedBytes);
     if (undoBytes > (isWorthAFile ? OVERRUN : 1) * limitBytes
         || chain.countAfter(pin) > MAX_EPOCHS
         || tables.stack.archives().size() >= MAX_ARCHIVES
@@ -103,9 +121,26 @@ final class PinWait {
     return new Horizon(pin.number(), target.pins());
   }
 
+  /** From 3/8 to 7/8, so that the replicas of a node do not all write their archives at once. */
+  private double ownShare() {
+    return (24 + tables.shard % 32) / 64.0;
+  }
+
+  private boolean mayGrowFor(List<EpochState> waiting, LongToDoubleFunction logShare) {
+    EpochState oldest = waiting.getFirst();
+    double waited =
+        Math.max(
+            (double) chain.countAfter(oldest) / MAX_EPOCHS,
+            logShare.applyAsDouble(oldest.logPosition));
+    return waited < ownShare()
+        && budget.hasRoomToReload(0)
+        && waiting.stream().noneMatch(pin -> pin.isScanned);
+  }
+
   /** Ends the wait, and returns the horizon at which one segment holds all pins that waited. */
   Horizon forArchive() {
     needsArchive = false;
+    toleratedBytes = 0;
     List<EpochState> waiting = waitingPins();
     return new Horizon(waiting.isEmpty() ? 0 : waiting.getLast().number(), wanted.pins());
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -226,10 +227,14 @@ public final class ShardState {
     }
   }
 
-  /** Collects as {@link #collect} does, but the horizon may wait at a new pin or go in steps. */
-  public void collectGradually(Horizon target, Predicate<TableId> isDropped) {
+  /**
+   * Collects as {@link #collect} does, but the horizon may wait at a new pin or go in steps.
+   *
+   * @param logShare tells how much of the log's allowance has been used since a position
+   */
+  public void collectGradually(Horizon target, Predicate<TableId> isDropped, LongToDoubleFunction logShare) {
     synchronized (tables) {
-      collect(pinWait.limit(target, size.rowMemory(), awaitsDrop), target.epoch(), isDropped);
+      collect(pinWait.limit(target, size.rowMemory(), awaitsDrop, logShare), target.epoch(), isDropped);
     }
   }
 
