@@ -381,8 +381,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             sinks.addTo(
                 epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
             floor,
-            gateways.holds(
-                history, epoch.epoch(), membershipManager.departures()::hasAnnouncedStop),
+            gateways.holds(history, epoch.epoch()),
             written));
     if (proposed.generation() != epoch.stamp().generation()) {
       LOG.info(

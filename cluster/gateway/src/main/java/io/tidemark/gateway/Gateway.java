@@ -233,6 +233,7 @@ public final class Gateway implements AutoCloseable {
     background.close();
     readers.shutdown();
     subscriptions.close();
+    cluster.endLease();
   }
 
   private static ThreadFactory helpers(Thread.Builder.OfPlatform named) {

@@ -289,6 +289,13 @@ public sealed interface ToCoordinator {
       @Nullable String servingObstacle,
       long delayNanos)
       implements ToCoordinator {
+    /** The floor of a gateway that has closed its sessions, and will read no epoch again. */
+    public static final long NO_MORE_READS = Long.MAX_VALUE;
+
+    public boolean endsLease() {
+      return floor == NO_MORE_READS;
+    }
+
     public boolean fromServingNode() {
       return servingObstacle != null;
     }

@@ -181,6 +181,9 @@ public interface Cluster {
     throw SqlException.unsupported("an advisory lock without coordinators");
   }
 
+  /** Says that all sessions are closed for good, so that no epoch need be kept for them. */
+  default void endLease() {}
+
   /** One gateway's sessions. */
   interface Sessions {
     /** Completes with those that the order names, or for a list with all. */

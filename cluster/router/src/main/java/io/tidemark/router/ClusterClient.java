@@ -304,6 +304,11 @@ public final class ClusterClient implements Cluster {
     return locks.acquire(key, pid, patience);
   }
 
+  @Override
+  public void endLease() {
+    lease.end();
+  }
+
   SessionDirectory sessions() {
     return sessions;
   }

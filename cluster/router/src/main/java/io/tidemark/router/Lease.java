@@ -50,6 +50,7 @@ final class Lease {
 
   private final List<Sample> recent = new ArrayList<>();
   private long sequence;
+  private boolean hasEnded;
   private volatile long floor;
   private volatile long renewedNanos;
   private volatile long confirmingEpoch;
@@ -189,6 +190,12 @@ final class Lease {
     }
   }
 
+  /** Gives up all epochs. If this word is lost, they are kept as those of any silent gateway. */
+  synchronized void end() {
+    hasEnded = true;
+    renew();
+  }
+
   synchronized void renew() {
     long now = platform.clock().nanos();
     renewedNanos = now;
@@ -213,8 +220,8 @@ final class Lease {
             incarnation,
             ++sequence,
             knowledge,
-            floor,
-            heldEpochs(newest).toList(),
+            hasEnded ? ToCoordinator.GatewayStatus.NO_MORE_READS : floor,
+            hasEnded ? List.of() : heldEpochs(newest).toList(),
             serving == null
                 ? List.copyOf(pinNanos.keySet())
                 : claims.stream().map(claim -> claim.epoch).distinct().sorted().toList(),

@@ -141,6 +141,22 @@ class HeldEpochsTest {
     assertThat(await(other.query("SELECT * FROM tidemark.pins", latest))).isEmpty();
   }
 
+  @Test
+  void aNodeThatIsCutOffWhileItStopsKeepsItsTransactionsEpoch() {
+    write(1);
+    Snapshot read = await(reader.latest());
+    try (Snapshot.Hold _ = read.hold()) {
+      cluster.beginToStop(gateway);
+      write(10);
+      simulation.network().isolate(List.of(gateway.id()));
+      write(60);
+
+      simulation.network().heal();
+      write(40);
+      assertThat(await(reader.query("SELECT count(*) FROM t", read))).containsExactly("1");
+    }
+  }
+
   private void removeGateway() {
     CompletableFuture<?> removal =
         other.cluster().administer(NodeVerb.REMOVE_NODES.name(), List.of(gateway.id()));

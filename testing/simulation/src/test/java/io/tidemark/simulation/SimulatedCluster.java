@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -160,6 +161,8 @@ final class SimulatedCluster {
                     Duration.ZERO,
                     () -> {
                       if (node.isRunning() && node.platform().equals(process)) {
+                        Optional.ofNullable(sessions.get(node.id()))
+                            .ifPresent(session -> session.cluster().endLease());
                         node.kill();
                         simulation.schedule(
                             Duration.ofMillis(simulation.random().nextInt(3000)),
@@ -170,6 +173,11 @@ final class SimulatedCluster {
                             });
                       }
                     }));
+  }
+
+  /** Has the node announce its stop, as it does while its sessions are still open. */
+  void beginToStop(SimulatedNode node) {
+    var _ = lifecycles.get(node.id()).leave();
   }
 
   /** Returns whether all nodes run, and none is about to stop. */

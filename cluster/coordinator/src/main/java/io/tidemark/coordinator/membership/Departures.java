@@ -58,11 +58,6 @@ public final class Departures implements LeavingNodes {
     return isGone(node) && register.hasStopped(node);
   }
 
-  /** Returns whether a node's last word was that its process is about to end. */
-  public boolean hasAnnouncedStop(NodeId node) {
-    return register.hasAnnouncedStop(node);
-  }
-
   /** Takes the former members whose last epochs have yet to commit. */
   public void answer(Set<NodeId> finishing) {
     List<NodeId> stopping = register.stopping();

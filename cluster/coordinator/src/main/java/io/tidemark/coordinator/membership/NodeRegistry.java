@@ -256,12 +256,7 @@ public final class NodeRegistry {
   /** Returns whether a node's last word, a while ago, was that it is stopping. */
   boolean hasStopped(NodeId node) {
     Heard<Presence> last = nodes.get(node);
-    return last != null && hasAnnouncedStop(node) && !isPresent(last);
-  }
-
-  boolean hasAnnouncedStop(NodeId node) {
-    Heard<Presence> last = nodes.get(node);
-    return last != null && last.message.stopping();
+    return last != null && last.message.stopping() && !isPresent(last);
   }
 
   List<NodeId> stopping() {

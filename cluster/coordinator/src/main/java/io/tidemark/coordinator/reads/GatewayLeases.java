@@ -60,8 +60,6 @@ public final class GatewayLeases {
     /** Set once the gateway is silent: the newest epoch that it can have begun a transaction at. */
     long lastPossibleEpoch = -1;
 
-    boolean hasEnded;
-
     Lease(GatewayStatus status, long renewedNanos, long unbrokenSinceNanos) {
       this.status = status;
       this.renewedNanos = renewedNanos;
@@ -193,7 +191,7 @@ public final class GatewayLeases {
     // get a confirmation that was up to 3 s on its way, and needs a moment to hold that epoch.
     long lowest =
         heard().stream()
-            .filter(status -> status.floor() > 0)
+            .filter(status -> status.floor() > 0 && !status.endsLease())
             .mapToLong(this::floorOf)
             .min()
             .orElse(latestEpoch);
@@ -224,21 +222,14 @@ public final class GatewayLeases {
    * Returns the epochs that each gateway holds, or may hold for all that it has been able to say.
    * The epoch that is being committed is among them only if the gateway is heard, which tells the
    * gateway that it may serve that epoch.
-   *
-   * @param isEnding tells the nodes whose silence means that they have stopped. They hold nothing,
-   *     since an old epoch soon costs each replica a copy of all rows that change.
    */
-  public SortedMap<NodeId, List<Long>> holds(
-      ReadableEpochs history, long committing, Predicate<NodeId> isEnding) {
+  public SortedMap<NodeId, List<Long>> holds(ReadableEpochs history, long committing) {
     SortedMap<NodeId, List<Long>> holds = new TreeMap<>();
     leases.forEach((gateway, own) -> {
       own.values().removeIf(lease -> clock.nanos() - lease.renewedNanos > LEASE_NANOS);
-      if (isEnding.test(gateway)) {
-        own.values().forEach(lease -> lease.hasEnded = !isHeard(lease));
-      }
       List<Long> held =
           own.values().stream()
-              .filter(lease -> !lease.hasEnded)
+              .filter(lease -> !lease.status.endsLease())
               .flatMap(lease -> held(lease, history, committing))
               .distinct()
               .sorted()
