@@ -85,7 +85,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 | [Leaving out a machine that half works](leaving-out.md) | Standstills, late fsyncs and late pings are judged against the median. Work never counts. |
 | [Coming back quickly](coming-back.md) | Where the seconds of a restart go. A node makes its own cache of classes. |
-| [Where the seconds after a fault go](after-a-fault.md) | A slow lane gets time to read. A silent gateway's lease is the largest cost that is left. |
+| [Where the seconds after a fault go](after-a-fault.md) | A slow lane gets time to read. A silent gateway's epochs wait in the undo log. A recovery waits for a slow disk fewer times. |
 | [A lasting trace of epochs](tracing-epochs.md) | Workers report when they ended each step, and a table shows the median and the last. |
 | [Rankings without lockstep](rankings-without-lockstep.md) | The shared threshold changes only in some epochs, and each shard seals after its own last stage. |
 | [Shorter routes](shorter-routes.md) | Only readers end stage 0, and epochs of larger clusters are longer. |

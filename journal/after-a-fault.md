@@ -68,12 +68,28 @@ Freshness did not tell them apart, with a p99 of 5.3, 2.4 and 2.8 s against 2.4,
 
 | Option | Verdict |
 | --- | --- |
-| **A node whose last word was that it stops holds nothing** | Built. It should spare a rolling restart the cost, which only the simulation has checked. |
+| A node whose last word was that it stops holds nothing | Built first, in 7d4a31c54. But a node says so while its sessions are still open, so the promise about transactions needed an exception. |
+| **A gateway that has closed its sessions says so in a last heartbeat** | Chosen, and the exception is gone. If that word is lost, the stop costs what a kill does. |
 | Take a refused connection as proof of death | A firewall refuses too, and a gateway that is cut off is promised its epochs. It would do nothing for a node that flaps. |
-| Let the undo log grow while memory is spare | Not built. It would spare short stops, but changes what every scan costs. |
-| Have the confirmation of an epoch say that it will be held | Not built, and the way on. A majority of the coordinators would then know all holds, at no further round trip. Short queries would have to start again after a stop. |
+| Let the undo log grow while memory is spare | That changes what every scan costs, since a scan goes through all entries since its epoch. |
+| **The same, but only while nothing scans the pin on that replica** | Chosen, in `PinWait`. It also serves an idle transaction, and the two replicas of a shard that a long scan does not read. |
+| Have the confirmation of an epoch say that it will be held | Not built. The leader need not be in that majority, and a coordinator that restarts forgets what it was told, so it takes a further round among them. One held epoch costs nearly as much as 23, and a gateway whose clients use transactions nearly always has one. |
+| Have the log say which gateways may begin transactions | Not built. The first transaction after a pause would wait for a commit, and the gain is as narrow. |
 
-**So a kill or a stop still has this cost.**
+The wait ends when half of the store's memory is in use, or the horizon has stood for 3/8 to 7/8 of the log's allowance or of 512 epochs, by the replica's number. At 20 s of log, that is 7.5 to 17.5 s.
+The undo log may then still triple while the archive waits for its turn, so no rows are copied for want of that.
+
+One store with 8 replicas of 50,000 short rows had a tenth of them changed in each epoch, on a simulated disk. Its floor trailed by 15 epochs, and 23 were then held.
+These are milliseconds of the one thread's CPU time for each epoch, checkpoints included, in three runs in turn with the rule off and on, on a busy machine. Without a hold an epoch took 2.8 to 5.0.
+
+| Held for | Measured over | Before | After | Most memory before and after, MB |
+| --- | --- | --- | --- | --- |
+| 4 s | The first 4.4 s | 8.2, 10.3, 13.0 | 5.9, 4.4, 4.2 | 128, 112 |
+| 20 s | The first 4.4 s | 12.3, 12.4, 14.4 | 5.5, 4.3, 7.7 | 128, 160 |
+| 20 s | 32 s | 5.0, 6.4, 6.4 | 4.9, 5.3, 6.0 | |
+
+**So a short stop no longer has this cost, and a kill has it later and spread out, but still has it:** each replica is written once more. With little spare memory nothing has changed.
+Replicas that are large for their rate, as under the standard load, had waited about 10 s already, and gain little.
 
 ## A node that returns
 

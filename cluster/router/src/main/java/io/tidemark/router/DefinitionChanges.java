@@ -206,11 +206,13 @@ final class DefinitionChanges {
     return cluster
         .confirmed(loop)
         // After a quick answer this would run on the caller's stack, which a deep view overflows.
-        .thenComposeAsync(snapshot ->
-            ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
-                ? planAside(ddl, cautious, snapshot, cancel)
-                    .thenComposeAsync(planned -> commands.define(planned, author, cancel), loop)
-                : commands.define(plan(ddl, cautious, snapshot), author, cancel), loop)
+        .thenComposeAsync(
+            snapshot ->
+                ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
+                    ? planAside(ddl, cautious, snapshot, cancel)
+                        .thenComposeAsync(planned -> commands.define(planned, author, cancel), loop)
+                    : commands.define(plan(ddl, cautious, snapshot), author, cancel),
+            loop)
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }

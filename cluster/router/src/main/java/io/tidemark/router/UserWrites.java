@@ -126,7 +126,10 @@ final class UserWrites {
   private CompletableFuture<byte[]> submit(WriteSender.Offer offer) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     onUse.run();
-    requester.submit(new WriteSender(platform.network(), platform.clock(), feed, offer), Outcomes.UNKNOWN, answer);
+    requester.submit(
+        new WriteSender(platform.network(), platform.clock(), feed, offer),
+        Outcomes.UNKNOWN,
+        answer);
     return answer;
   }
 }

@@ -3,14 +3,13 @@ package io.tidemark.router;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.state.WriteDoubt;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
-import io.tidemark.plan.state.WriteDoubt;
-
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -38,8 +37,8 @@ final class WriteSender implements Consumer<RequestId> {
   /**
    * One try at having a request run.
    *
-   * @param validity for how long after it is sent it may begin. It is null for a
-   *     question, which is neither late nor withdrawn.
+   * @param validity for how long after it is sent it may begin. It is null for a question, which is
+   *     neither late nor withdrawn.
    * @param cancel completes once its client no longer waits
    */
   record Offer(

@@ -230,7 +230,9 @@ final class StoredReplica {
   }
 
   private void collectAndLog(EpochState predecessor, byte[] delta, Retention retention) {
-    collect(retention, (target, isDropped) -> state.collectGradually(target, isDropped, files::logShareSince));
+    collect(
+        retention,
+        (target, isDropped) -> state.collectGradually(target, isDropped, files::logShareSince));
     countChange();
     files.skipped.note(predecessor.stamp().epoch(), state.head().stamp().epoch());
     log(predecessor, delta);

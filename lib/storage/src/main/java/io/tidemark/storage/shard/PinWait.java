@@ -84,7 +84,8 @@ final class PinWait {
     return target;
   }
 
-  private Horizon byPins(Horizon target, long rowMemory, boolean isNeeded, LongToDoubleFunction logShare) {
+  private Horizon byPins(
+      Horizon target, long rowMemory, boolean isNeeded, LongToDoubleFunction logShare) {
     if (target.pins().length == 0) {
       return target;
     }

@@ -232,9 +232,11 @@ public final class ShardState {
    *
    * @param logShare tells how much of the log's allowance has been used since a position
    */
-  public void collectGradually(Horizon target, Predicate<TableId> isDropped, LongToDoubleFunction logShare) {
+  public void collectGradually(
+      Horizon target, Predicate<TableId> isDropped, LongToDoubleFunction logShare) {
     synchronized (tables) {
-      collect(pinWait.limit(target, size.rowMemory(), awaitsDrop, logShare), target.epoch(), isDropped);
+      collect(
+          pinWait.limit(target, size.rowMemory(), awaitsDrop, logShare), target.epoch(), isDropped);
     }
   }
 
