@@ -321,6 +321,7 @@ public final class EpochPipeline {
     int due = epoch.exchange.stageAfter(epoch.stage);
     epoch.stage = due == 1 ? 1 : epoch.exchange.routes().nextExchange(due);
     epoch.stopwatch.began(epoch.stage);
+    FullestDisk disk = FullestDisk.of(epochs.getLast().plan, context.store());
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
       epoch
@@ -329,8 +330,7 @@ public final class EpochPipeline {
           .scheduler()
           .room()
           .beginEpoch(
-              epoch.plan.freeDiskBytes(),
-              epoch.plan.isReserveLow() || context.store().isReserveLow());
+disk.freeBytes(), disk.isReserveLow());
     }
 
     List<Map<Integer, List<byte[]>>> parcels =
@@ -344,7 +344,7 @@ public final class EpochPipeline {
             epoch.unsealed,
             parcels,
             epoch.stage == 1 ? writesFor(epoch) : null,
-            epochs.getLast().plan);
+            disk);
     epoch.run = run;
     epoch.unsealed = run.shardsLeftOpen();
     if (epoch.stage == 1) {

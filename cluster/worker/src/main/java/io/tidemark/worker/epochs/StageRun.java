@@ -4,7 +4,6 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.ViewWork;
-import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
@@ -41,10 +40,7 @@ final class StageRun {
   private final List<Map<Integer, List<byte[]>>> parcels;
 
   private final WriteSequencer.@Nullable Turn writes;
-
-  /** Writes go by its word on the disks, since the epoch's own may be much older than they are. */
-  private final EpochPlan newestPlan;
-
+  private final FullestDisk disk;
   private final Dataflow.EpochContext epochContext;
   private final AtomicInteger next = new AtomicInteger();
 
@@ -65,7 +61,7 @@ final class StageRun {
       int[] shards,
       List<Map<Integer, List<byte[]>>> parcels,
       WriteSequencer.@Nullable Turn writes,
-      EpochPlan newestPlan) {
+      FullestDisk disk) {
     this.context = context;
     this.epoch = epoch;
     this.firstStage = firstStage;
@@ -75,7 +71,7 @@ final class StageRun {
     this.shards = shards;
     this.parcels = parcels;
     this.writes = writes;
-    this.newestPlan = newestPlan;
+    this.disk = disk;
     this.epochContext =
         new Dataflow.EpochContext(
             epoch.stamp().epoch(),
@@ -162,10 +158,7 @@ final class StageRun {
             new WriteRoom(
                 epoch.program.plan().scheduler(),
                 context.store().memoryBudgetBytes(),
-                newestPlan.freeDiskShare() == 0,
-                newestPlan.freeDiskShare(),
-                Math.min(newestPlan.freeDiskBytes(), context.store().freeDiskBytes()),
-                newestPlan.isReserveLow() || context.store().isReserveLow(),
+                disk,
                 context.store()::usage,
                 dataflow::pendingBytes),
             dataflow,

@@ -50,10 +50,7 @@ final class WriteRoom {
   private final EpochScheduler scheduler;
   private final long startNanos;
   private final long roomBytes;
-  private final boolean diskFull;
-  private final double leastFreeDiskShare;
-  private final long leastFreeDiskBytes;
-  private final boolean isReserveLow;
+  private final FullestDisk disk;
   private final Supplier<Usage> usage;
   private final LongSupplier sentBytes;
   private final long sentBefore;
@@ -63,26 +60,18 @@ final class WriteRoom {
   /**
    * Makes an epoch's room.
    *
-   * @param leastFreeDiskShare the least that any worker has reported
-   * @param leastFreeDiskBytes likewise
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
       EpochScheduler scheduler,
       long storeBytes,
-      boolean diskFull,
-      double leastFreeDiskShare,
-      long leastFreeDiskBytes,
-      boolean isReserveLow,
+      FullestDisk disk,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
     this.scheduler = scheduler;
     startNanos = scheduler.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
-    this.diskFull = diskFull;
-    this.leastFreeDiskShare = leastFreeDiskShare;
-    this.leastFreeDiskBytes = leastFreeDiskBytes;
-    this.isReserveLow = isReserveLow;
+    this.disk = disk;
     this.usage = usage;
     this.sentBytes = sentBytes;
     sentBefore = sentBytes.getAsLong();
@@ -105,12 +94,12 @@ final class WriteRoom {
   /** The epoch's own writes are in no report yet. They go to the log, and then to a segment. */
   private long freeDiskBytesAfter(long moreBytes) {
     long storedBytes = writtenBytes + sentBytes.getAsLong() - sentBefore + moreBytes;
-    return leastFreeDiskBytes - Math.clamp(2 * storedBytes, 0, leastFreeDiskBytes);
+    return disk.freeBytes() - Math.clamp(2 * storedBytes, 0, disk.freeBytes());
   }
 
   private double freeDiskShareAfter(long moreBytes) {
-    return Math.min(leastFreeDiskShare, usage.get().freeDiskShare())
-        * ((double) freeDiskBytesAfter(moreBytes) / Math.max(1, leastFreeDiskBytes));
+    return Math.min(disk.freeShare(), usage.get().freeDiskShare())
+        * ((double) freeDiskBytesAfter(moreBytes) / Math.max(1, disk.freeBytes()));
   }
 
   private final class Admission implements WriteAdmission {
@@ -134,7 +123,7 @@ final class WriteRoom {
 
     @Override
     public boolean admits(Demand demand) {
-      if (diskFull && demand.grows()) {
+      if (disk.isFull() && demand.grows()) {
         throw diskIsFull();
       }
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
@@ -178,12 +167,12 @@ final class WriteRoom {
 
     @Override
     public boolean isReserveLow() {
-      return isReserveLow;
+      return disk.isReserveLow();
     }
 
     @Override
     public void requireDisk() {
-      if (diskFull) {
+      if (disk.isFull()) {
         throw diskIsFull();
       }
     }
