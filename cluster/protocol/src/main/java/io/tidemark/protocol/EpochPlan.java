@@ -71,6 +71,11 @@ public record EpochPlan(
 
   /** Returns the positions of the members that have partitions. */
   public BitSet readers() {
+    return readersOf(feeds);
+  }
+
+  /** Does the same for a plan that is still being made. */
+  public static BitSet readersOf(List<Feed> feeds) {
     BitSet all = new BitSet();
     for (Feed feed : feeds) {
       for (int reader : feed.readers()) {

@@ -47,6 +47,7 @@ public final class Steering {
   private OptionalLong bystandersNanos = OptionalLong.empty();
 
   private OptionalLong sealedNanos = OptionalLong.empty();
+  private List<EpochPlan.Feed> sealedFeeds = List.of();
 
   /** Returns how the next epoch is to be spent. */
   public Allocation allocate(Catalog catalog, CommittedEpoch latest, Timings timings) {
@@ -89,7 +90,7 @@ public final class Steering {
         worst.freeDiskShare() == 0
             ? 0
             : Math.max(TRICKLE_EVENTS, (int) (allocation.laneEvents() * share(worst)));
-    return liveOnDisk.limit(inHeap.limit(wanted), sources(feeds, EpochPlan.Feed::reading), worst);
+    return liveOnDisk.limit(inHeap.limit(wanted, feeds), sources(feeds, EpochPlan.Feed::reading), worst);
   }
 
   /** Returns the {@linkplain EpochPlan.Feed#reservedEvents reserve} of a bystander's source. */
@@ -153,7 +154,8 @@ public final class Steering {
     sealedNanos = OptionalLong.of(nowNanos);
     prices.sealed(plan, catalog, latest, paced.views(), results, workNanos);
     observeBytes(results, plan);
-    inHeap.observe(results);
+    inHeap.observe(plan.feeds(), results);
+    sealedFeeds = plan.feeds();
     return workNanos;
   }
 
@@ -173,7 +175,7 @@ public final class Steering {
             .max()
             .orElse(0);
     return List.of(
-        new Decision("events_per_lane", null, eventsPerLane(next, worst, List.of())),
+        new Decision("events_per_lane", null, eventsPerLane(next, worst, sealedFeeds)),
         new Decision("event_nanos", null, Math.round(prices.events().nanosPerRow())),
         new Decision("fixed_millis", null, Math.round(prices.times().fixedNanos() / 1e6)),
         new Decision("epoch_millis", null, next.length().toMillis()),

@@ -3,13 +3,17 @@ package io.tidemark.coordinator.pacing;
 import static io.tidemark.coordinator.pacing.ModelWorker.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.progress.ReaderOrders;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +21,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What one worker among many does to the size of an epoch. */
 class ManyWorkersTest {
+  private static final List<EpochPlan.Feed> FEEDS =
+      List.of(
+          new EpochPlan.Feed(
+              new RelationId(1), "", IntStream.range(0, 200).toArray(), new long[200], null, true, 0, EpochPlan.Pace.FREE, false, ReaderOrders.NONE, false, List.of()));
+
   private final ModelWorker model = new ModelWorker();
 
   @ParameterizedTest
@@ -42,6 +51,32 @@ class ManyWorkersTest {
 
     assertThat(model.steering.eventsPerLane(model.allocate(), ModelWorker.ROOMY, List.of()))
         .isEqualTo(events);
+  }
+
+  @Test
+  void manyReadersNeverOverrunAHotShardWhateverTheLastEpochWasLike() {
+    HeapPacing heap = new HeapPacing();
+    // All 200 readers fill the shard's room with 20,000 events each.
+    assertThat(heap.limit(400_000, FEEDS)).isLessThanOrEqualTo(20_000);
+    for (int epoch = 0; epoch < 4; epoch++) {
+      read(heap, 200, heap.limit(400_000, FEEDS), true);
+    }
+    assertThat(heap.limit(400_000, FEEDS)).isEqualTo(20_000);
+
+    read(heap, 200, 100, false);
+    assertThat(heap.limit(400_000, FEEDS)).as("after events without rows").isEqualTo(20_000);
+    read(heap, 1, 20_000, true);
+    assertThat(heap.limit(400_000, FEEDS)).as("after only one has read").isEqualTo(20_100);
+    read(heap, 200, 20_100, false);
+    assertThat(heap.limit(400_000, FEEDS)).as("after a full epoch without rows").isEqualTo(40_200);
+  }
+
+  private static void read(HeapPacing heap, int readers, int events, boolean makesRows) {
+    double share = makesRows ? (double) readers * events / (200 * 20_000) / 16 : 0;
+    ReadingEffort effort = new ReadingEffort(1, events, 0, 0.01);
+    heap.observe(
+        FEEDS,
+        Collections.nCopies(readers, ModelWorker.result(effort, Map.of(), MILLI, MILLI, share)));
   }
 
   @Test
