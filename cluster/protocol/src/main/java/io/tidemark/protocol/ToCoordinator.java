@@ -81,10 +81,11 @@ public sealed interface ToCoordinator {
    *
    * @param stoppedNanos for its own process to run
    * @param syncNanos for its disk
+   * @param loadNanos for its own work and traffic, which pings wait behind on any link
    * @param links for each of a few peers to answer a ping
    */
-  record Delays(long stoppedNanos, long syncNanos, SortedMap<NodeId, LinkDelay> links) {
-    public static final Delays NONE = new Delays(0, 0, Collections.emptySortedMap());
+  record Delays(long stoppedNanos, long syncNanos, long loadNanos, SortedMap<NodeId, LinkDelay> links) {
+    public static final Delays NONE = new Delays(0, 0, 0, Collections.emptySortedMap());
   }
 
   /**
@@ -94,6 +95,12 @@ public sealed interface ToCoordinator {
    * @param isSample whether the peer is pinged to show what is usual, and not just as a suspect
    */
   record LinkDelay(long nanos, long queuedNanos, boolean isSample) {
+    /** Returns what is left of it if so much is explained otherwise. */
+    public LinkDelay beyond(long explainedNanos) {
+      return new LinkDelay(
+          Math.max(0, nanos - explainedNanos), Math.max(0, queuedNanos - explainedNanos), isSample);
+    }
+
     public LinkDelay max(LinkDelay other) {
       return new LinkDelay(
           Math.max(nanos, other.nanos),

@@ -261,6 +261,9 @@ public final class Worker {
   }
 
   private void receiveData(NodeId from, DataMessage message) {
+    if (message instanceof DataMessage.Numbered numbered && !from.equals(network.self())) {
+      utilisation.links().carried(numbered.payload().heapBytes());
+    }
     if (!(message instanceof DataMessage.Ping(long dueNanos, boolean isAnswer))) {
       inGeneration(current -> current.receive(from, message));
     } else if (isAnswer) {
@@ -389,7 +392,7 @@ public final class Worker {
       return;
     }
     Retransmitter data =
-        new Retransmitter(network, platform.clock(), platform.memory().sentMessages());
+        new Retransmitter(network, platform.clock(), platform.memory().sentMessages(), utilisation.links()::carried);
     WorkerContext context =
         new WorkerContext(
             data,
@@ -444,6 +447,7 @@ public final class Worker {
   }
 
   private Duration tick() {
+    utilisation.links().waited(ticker.lateNanos());
     inGeneration(Generation::tick);
     Timings timings = placement.grid().timings();
     boolean isOnTime = platform.clock().nanos() - noticeNanos < timings.resend().toNanos();

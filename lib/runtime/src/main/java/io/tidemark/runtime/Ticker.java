@@ -22,6 +22,11 @@ public final class Ticker {
     this.task = task;
   }
 
+  /** Returns, within the task, for how long this run has waited for the loop. */
+  public long lateNanos() {
+    return clock.nanos() - dueNanos;
+  }
+
   /** Has the next run come after this pause, unless it comes sooner anyway. */
   public void within(Duration pause) {
     long nanos = clock.nanos() + pause.toNanos();

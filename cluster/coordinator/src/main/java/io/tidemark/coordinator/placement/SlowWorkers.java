@@ -145,7 +145,7 @@ public final class SlowWorkers {
       if (workers.isSteady(node)) {
         Delays told = workers.status(node).delays();
         long stoppedNanos = told.stoppedNanos() + workers.stopSoFarNanos(node);
-        reports.put(node, new Delays(stoppedNanos, told.syncNanos(), told.links()));
+        reports.put(node, new Delays(stoppedNanos, told.syncNanos(), told.loadNanos(), told.links()));
       } else if (workers.hasJustWoken(node) && !replicas.inSync().containsKey(node)) {
         trust.withdraw(node, Cause.SILENCE);
       }
@@ -156,7 +156,7 @@ public final class SlowWorkers {
       Delays own = reports.getOrDefault(network.self(), Delays.NONE);
       SortedMap<NodeId, LinkDelay> all = links.delays();
       own.links().forEach((peer, delay) -> all.merge(peer, delay, LinkDelay::max));
-      reports.put(network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), all));
+      reports.put(network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), own.loadNanos(), all));
     }
     while (leaveOutWorst(reports, replicas)) {
       // Its links then count against it alone.
@@ -211,23 +211,38 @@ public final class SlowWorkers {
   }
 
   /** A link counts against an end only while the other is relied on. */
-  private static List<Charge> charges(SortedMap<NodeId, Delays> reports, Set<NodeId> relied) {
+  private List<Charge> charges(SortedMap<NodeId, Delays> reports, Set<NodeId> relied) {
     SortedMap<NodeId, Charge> charges = new TreeMap<>();
     reports.forEach((node, delays) -> charges.put(node, new Charge(node, delays)));
     for (Charge one : charges.values()) {
       one.own
           .links()
-          .forEach((peer, delay) -> {
+          .forEach((peer, whole) -> {
             Charge other = charges.get(peer);
-            if (other != null && relied.contains(peer)) {
+            if (other == null) {
+              return;
+            }
+            LinkDelay delay = whole.beyond(Math.max(explained(one, whole), explained(other, whole)));
+            if (relied.contains(peer)) {
               one.addLink(peer, delay);
             }
-            if (other != null && relied.contains(one.node)) {
+            if (relied.contains(one.node)) {
               other.addLink(one.node, delay);
             }
           });
     }
     return charges.values().stream().filter(charge -> charge.nanos() > KEPT_OUT_NANOS).toList();
+  }
+
+  /**
+   * Returns how much of a link's delay one end's work accounts for. A young process still has its
+   * handshakes to make, so only distance counts against its links.
+   */
+  private long explained(Charge end, LinkDelay delay) {
+    boolean isYoung = workers.isUp(end.node) && workers.isYoung(end.node);
+    return isYoung && 2 * delay.queuedNanos() >= delay.nanos()
+        ? delay.nanos()
+        : FACTOR * end.own.loadNanos();
   }
 
   /** Returns the median worker's delay, as it would be if only these were left. */

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Retransmitter implements Network {
   private final Network network;
   private final Clock clock;
   private final MemoryPool memory;
+  private final LongConsumer sentBytes;
   private final NavigableMap<Long, Traffic> epochs = new TreeMap<>();
   private long committedEpoch;
 
@@ -56,7 +58,9 @@ public final class Retransmitter implements Network {
     }
   }
 
-  public Retransmitter(Network network, Clock clock, MemoryPool memory) {
+  /** Also tells {@code sentBytes} the size of each payload for another worker. */
+  public Retransmitter(Network network, Clock clock, MemoryPool memory, LongConsumer sentBytes) {
+    this.sentBytes = sentBytes;
     this.network = network;
     this.clock = clock;
     this.memory = memory;
@@ -75,6 +79,7 @@ public final class Retransmitter implements Network {
     List<@Nullable DataMessage> sent = traffic.sent.computeIfAbsent(to, _ -> new ArrayList<>());
     DataMessage numbered = new DataMessage.Numbered(sent.size(), payload);
     long bytes = payload.heapBytes();
+    sentBytes.accept(to.equals(self()) ? 0 : bytes);
     boolean isKept = !to.equals(self()) && memory.tryReserve(bytes);
     sent.add(isKept ? numbered : null);
     traffic.keptBytes += isKept ? bytes : 0;

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Measures how busy the lanes and the disk have been in the last few seconds. */
+/** Measures how busy the lanes, the disk and the links have been in the last few seconds. */
 public final class Utilisation {
   private static final double MEMORY_NANOS = 2e9;
   private static final Duration SYNC_ALLOWANCE = Duration.ofMillis(100);
@@ -20,10 +20,12 @@ public final class Utilisation {
   private long sampledNanos;
   private volatile double share;
   private final HeldTime syncs;
+  private final LinkLoad links;
 
   public Utilisation(Clock clock) {
     this.clock = clock;
     syncs = new HeldTime(clock);
+    links = new LinkLoad(clock);
     this.sampledNanos = clock.nanos();
   }
 
@@ -52,6 +54,10 @@ public final class Utilisation {
   /** See {@link HeldTime#nanos}. */
   long overdueSyncNanos() {
     return syncs.nanos();
+  }
+
+  public LinkLoad links() {
+    return links;
   }
 
   /** Returns how many lanes are in a task right now, whether or not they have a CPU. */
