@@ -31,8 +31,9 @@ class SteeringTest {
   private static final int LANES = 6;
 
   private final EventLog log = new EventLog(PARTITIONS);
+  private final EventLog calm = new EventLog(1);
   private final Payments three =
-      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", new EventLog(1)));
+      new Payments(Shape.small(3).withCoordinators(1), Map.of("s", log, "calm", calm));
   private final List<Long> lagsMillis = new ArrayList<>();
   private long sent;
 
@@ -69,6 +70,25 @@ class SteeringTest {
     sendFor(14);
     // Paced epochs trail by 1.3 to 1.6 s.
     assertThat(lagsMillis.subList(90, 120)).allMatch(lag -> lag <= 1250);
+  }
+
+  @Test
+  void aLightSourceThatWaitsForABacklogAnywayDoesNotSlowItDown() {
+    start(0.5);
+    three.runAndWait(SOURCE.formatted("calm"));
+    three.runAndWait("CREATE MATERIALIZED VIEW few AS SELECT count(*) FROM calm");
+    three.runAndWait(
+        "CREATE MATERIALIZED VIEW pair AS SELECT count(*) FROM (TABLE s UNION ALL TABLE calm) a");
+    trickle();
+    sendFor(2);
+    delayRows(() -> 40);
+    log.stallReaders(true);
+    sendFor(2);
+    log.stallReaders(false);
+    lagsMillis.clear();
+    sendFor(7);
+    // With epochs as short as for a source that goes on alone, it takes 17 s.
+    assertThat(lagsMillis.subList(50, 65)).allMatch(lag -> lag <= 600);
   }
 
   @Test
@@ -123,6 +143,11 @@ class SteeringTest {
     }
 
     assertThat(offset("min") - start).isGreaterThan((offset("avg") - start) * 45 / 100);
+  }
+
+  private void trickle() {
+    calm.append(0, 1, 1, 1);
+    three.simulation.schedule(TICK, this::trickle);
   }
 
   private long offset(String aggregate) {

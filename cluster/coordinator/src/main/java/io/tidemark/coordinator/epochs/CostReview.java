@@ -54,7 +54,7 @@ final class CostReview {
     backlogs.observe(sealed.planned.plan(), epoch, watch, timings, clock.nanos());
     backlogs.observeTables(catalog, epoch.errors(), paced.views());
     bystanders = backlogs.bystanders(catalog, clock.nanos());
-    pacing.bystanders(!bystanders.isEmpty(), clock.nanos());
+    pacing.bystanders(bystanders, clock.nanos());
     Map<RelationId, ViewCost> costs = new HashMap<>();
     sealed.results.forEach(
         result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));

@@ -47,6 +47,7 @@ public final class CutPacing {
   private final SourceWatch watch;
   private final Cuts cuts;
   private final ReadingCapacity capacity;
+  private final SourceBacklogs backlogs;
   private final SourceAlignment alignment;
   private final Shortfalls shortfalls = new Shortfalls();
 
@@ -68,6 +69,8 @@ public final class CutPacing {
   /** The sources of which the last plan has left some of the backlog. */
   private Set<RelationId> unfinished = Set.of();
 
+  private Set<RelationId> withHeaviest = Set.of();
+
   /** When a plan last found each source paused, stopped or unreachable. */
   private final Map<RelationId, Long> outNanos = new HashMap<>();
 
@@ -84,12 +87,18 @@ public final class CutPacing {
     this.watch = watch;
     this.cuts = cuts;
     this.capacity = capacity;
+    this.backlogs = backlogs;
     alignment = new SourceAlignment(backlogs);
   }
 
   /** Returns whether the last plan has set any ends. */
   public boolean isPacing() {
     return !lastEnds.isEmpty();
+  }
+
+  /** Returns the sources that the last plan has ended on one cut with the heaviest. */
+  public Set<RelationId> inStepWithHeaviest() {
+    return withHeaviest;
   }
 
   /** Learns from an epoch that commits how far its readers got. */
@@ -155,6 +164,7 @@ public final class CutPacing {
     lastEnds = round.ends;
     lastBases = round.bases;
     unfinished = round.full;
+    withHeaviest = round.withHeaviest;
     return List.copyOf(round.feeds.values());
   }
 
@@ -170,6 +180,7 @@ public final class CutPacing {
     final Map<RelationId, long[]> ends = new HashMap<>();
     final Map<RelationId, long[]> bases = new HashMap<>();
     final Set<RelationId> full = new HashSet<>();
+    Set<RelationId> withHeaviest = Set.of();
 
     Round(
         Catalog catalog,
@@ -261,6 +272,9 @@ public final class CutPacing {
       }
       if (stride.isFull()) {
         full.addAll(read);
+      }
+      if (backlogs.heaviest().filter(read::contains).isPresent()) {
+        withHeaviest = Set.copyOf(read);
       }
     }
 

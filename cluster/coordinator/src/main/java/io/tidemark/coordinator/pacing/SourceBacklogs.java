@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -136,6 +137,10 @@ public final class SourceBacklogs {
         + (samples == null ? 0 : samples.getLast().events);
   }
 
+  Optional<RelationId> heaviest() {
+    return advances.keySet().stream().max(Comparator.comparingLong(this::events));
+  }
+
   /** Returns whether a source keeps up, or would have but for another's far heavier load. */
   boolean isBystander(RelationId source, RelationId other) {
     return settled.contains(source) && isFarLighter(source, other);
@@ -151,8 +156,7 @@ public final class SourceBacklogs {
    */
   public Set<RelationId> bystanders(Catalog catalog, long nowNanos) {
     SharedInputs inputs = catalog.inputs();
-    RelationId worst =
-        advances.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
+    RelationId worst = heaviest().orElse(null);
     if (worst == null
         || events(worst) < PlacementLimits.TRIVIAL_EVENTS
         || catalog.hasCriticalReader(worst)) {

@@ -43,8 +43,11 @@ public final class Steering {
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private long lagMillis;
 
-  /** When a heavy load last delayed views that have no part in it, if that was lately. */
-  private OptionalLong bystandersNanos = OptionalLong.empty();
+  /** The sources of views that a heavy load has lately delayed, and when it last did. */
+  private Set<RelationId> bystanders = Set.of();
+
+  private long bystandersNanos;
+  private Set<RelationId> inStepWithHeaviest = Set.of();
 
   private OptionalLong sealedNanos = OptionalLong.empty();
   private List<EpochPlan.Feed> sealedFeeds = List.of();
@@ -75,7 +78,7 @@ public final class Steering {
             timings,
             lagMillis,
             yields(),
-            bystandersNanos.isPresent(),
+            !inStepWithHeaviest.containsAll(bystanders),
             prices.lanes(),
             prices.times(),
             prices.events(),
@@ -132,13 +135,17 @@ public final class Steering {
     prices.forgetEvents();
   }
 
-  /** Takes note of whether some views have no part in the heaviest load. That holds for a while. */
-  public void bystanders(boolean exist, long nowNanos) {
-    if (exist) {
-      bystandersNanos = OptionalLong.of(nowNanos);
-    } else if (nowNanos - bystandersNanos.orElse(nowNanos) >= PlacementLimits.LONGEST_YIELD_NANOS) {
-      bystandersNanos = OptionalLong.empty();
+  /** Takes note of the {@linkplain SourceBacklogs#bystanders bystanders}. They count for a while. */
+  public void bystanders(Set<RelationId> sources, long nowNanos) {
+    if (!sources.isEmpty() || nowNanos - bystandersNanos >= PlacementLimits.LONGEST_YIELD_NANOS) {
+      bystanders = sources;
+      bystandersNanos = nowNanos;
     }
+  }
+
+  /** Notes which sources wait for the heaviest backlog. Short epochs would only delay those. */
+  public void inStepWithHeaviest(Set<RelationId> sources) {
+    inStepWithHeaviest = sources;
   }
 
   /** Learns from an epoch that all members have just sealed, and returns how long its work took. */

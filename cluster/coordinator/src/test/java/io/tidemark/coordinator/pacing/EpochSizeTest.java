@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.Timings;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +35,7 @@ class EpochSizeTest {
   @ParameterizedTest
   @CsvSource({"false, 350, 0, 114285", "true, 350, 0, 71428", "true, 35, 315, 400000"})
   void bystandersMakeEpochsSmaller(boolean exist, long busyMillis, long waitMillis, int events) {
-    worker.steering.bystanders(exist, 0);
+    worker.steering.bystanders(sources(exist), 0);
     seal(100_000, busyMillis, waitMillis);
     worker.steering.workChanged();
     assertThat(eventsPerLane()).isEqualTo(events);
@@ -141,12 +143,16 @@ class EpochSizeTest {
     while (worker.nowNanos < endNanos) {
       budgets.add(eventsPerLane());
       int events = (int) Math.min(waiting, budgets.remove());
-      worker.steering.bystanders(bystanders, worker.nowNanos);
+      worker.steering.bystanders(sources(bystanders), worker.nowNanos);
       seal(events, busyMillis + events / eventsPerMilli, waitMillis);
       waiting += 20 * epochMillis.getLast() - events;
       worker.trail(waiting / 20);
     }
     return waiting / 20;
+  }
+
+  private static Set<RelationId> sources(boolean any) {
+    return any ? Set.of(new RelationId(1)) : Set.of();
   }
 
   private void seal(int events, long busyMillis, long waitMillis) {
