@@ -92,6 +92,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [What a small node spends](sixteen-small-nodes.md) | A generated codec and paced fetches. Remote reads and compiler options gained nothing. |
 | [Sixteen nodes of one core](runs/sixteen-nodes.md) | Where their extra cores go, and the questions that are left for many machines. |
 | [Many machines](runs/many-machines.md) | 64 and 1,000 workers, and ten times the load. All targets but one are missed. |
+| [Uneven workers](uneven-workers.md) | Loaded links name nobody, the bound for a hot shard rises slowly, and why slow readers still set the pace. |
 | [Starved machines](starved-machines.md) | Among many, a machine that is short of CPU time leads nothing and keeps its copies. |
 
 ## Storage

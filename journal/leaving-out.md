@@ -16,7 +16,7 @@ its patience rose with the very commits that it should have caught. None saw a l
 | Stamp each message, and take the one-way delay | Not built. A worker that is out sends nothing, so nothing would show that it is still ill. |
 | **Measure only what no work explains: late timers, late fsyncs and late pings of the awaited peers** | Built, in `SlowWorkers`, `HeldTime`, `Standstills` and `LinkProbes`. |
 
-A ping travels behind the rows, and the control loop answers it however busy the lanes are. None is sent while commits are on time.
+A ping travels behind the rows, [whose time is allowed for](uneven-workers.md#links-that-were-only-loaded), and the control loop answers it however busy the lanes are. None is sent while commits are on time.
 The workers keep the sums, so a new leader names the old one at once. The measures go on while a worker is out, so it stays out for as long as it is ill.
 `StallDetector` is left with epochs that never end.
 

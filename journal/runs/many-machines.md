@@ -30,7 +30,7 @@ On set 3 that is **31%** for each core, where the coordinators' machine lost 5.5
 - An epoch took one cut, of 19 million events, whatever its budget, since two did not fit. Lanes spent 1.3 µs on an event, and 0.5.0's 1.0.
 - Longer epochs showed no clear gain, and let one starved worker take 4 s. They went out again in fd8438720.
 
-Next, let a new reader begin at the planned ends of the last one, so that moves cost nothing and can follow a slow machine at once.
+We blamed the moves, but [the simulation](../uneven-workers.md#slow-readers) later showed that they cost little.
 
 ## 1,000 small workers
 
