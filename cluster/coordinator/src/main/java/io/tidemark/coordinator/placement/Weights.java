@@ -18,11 +18,6 @@ final class Weights {
   /** How much of the past a review keeps, as the lanes' measure of how busy they are does. */
   private static final double FADING = 0.6;
 
-  private static final int HELD_REVIEWS = 30;
-
-  /** For how many more reviews of a backlog each worker that was cut gains nothing. */
-  private final Map<NodeId, Integer> held = new HashMap<>();
-
   private final Map<NodeId, Integer> weights = new HashMap<>();
   private final Map<NodeId, Speed> speeds = new HashMap<>();
 
@@ -86,14 +81,10 @@ final class Weights {
     double fair = Math.min(2 * Member.FULL_WEIGHT, median == 0 ? felt : felt * ratio);
     fair = last == null ? fair : fade(last.fair, fair);
     speeds.put(node, new Speed(felt, fair, floor));
-    double limit = Math.max(PlacementLimits.ROOMY / (behind ? 2 : 1), PlacementLimits.UNEQUAL * median);
+    double limit = Math.max(PlacementLimits.ROOMY, PlacementLimits.UNEQUAL * median);
     if (busy > limit) {
       double kept = Math.clamp(fair, (1 - PlacementLimits.DEEPEST_CUT) * weight, weight);
-      held.put(node, behind ? HELD_REVIEWS : 0);
       return behind ? Math.max(PlacementLimits.WEIGHT_STEP, (int) kept) : weight;
-    }
-    if (behind && held.merge(node, -1, Integer::sum) >= 0) {
-      return weight;
     }
     int raised = Math.min(Member.FULL_WEIGHT, weight + PlacementLimits.WEIGHT_STEP);
     return raised * median <= fair * limit ? raised : weight;
