@@ -16,8 +16,8 @@ import java.util.function.LongFunction;
 /**
  * Pings the peers that a late epoch waits for. A ping queues behind the epoch's messages, and is
  * answered at once however much the peer's lanes have to do. So, once the time of those messages is
- * allowed for, it tells a slow link or a stopped machine from a hot key. A peer that was slow is pinged until it no longer is. It belongs to its
- * owner's loop.
+ * allowed for, it tells a slow link or a stopped machine from a hot key. A peer that was slow is
+ * pinged until it no longer is. It belongs to its owner's loop.
  */
 public final class LinkProbes {
   private static final int MOST_AWAITED = 2;

@@ -84,7 +84,8 @@ public sealed interface ToCoordinator {
    * @param loadNanos for its own work and traffic, which pings wait behind on any link
    * @param links for each of a few peers to answer a ping
    */
-  record Delays(long stoppedNanos, long syncNanos, long loadNanos, SortedMap<NodeId, LinkDelay> links) {
+  record Delays(
+      long stoppedNanos, long syncNanos, long loadNanos, SortedMap<NodeId, LinkDelay> links) {
     public static final Delays NONE = new Delays(0, 0, 0, Collections.emptySortedMap());
   }
 

@@ -392,7 +392,11 @@ public final class Worker {
       return;
     }
     Retransmitter data =
-        new Retransmitter(network, platform.clock(), platform.memory().sentMessages(), utilisation.links()::carried);
+        new Retransmitter(
+            network,
+            platform.clock(),
+            platform.memory().sentMessages(),
+            utilisation.links()::carried);
     WorkerContext context =
         new WorkerContext(
             data,

@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
@@ -11,8 +12,8 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.worker.exchange.Parcels;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.exchange.Parcels;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -40,10 +41,10 @@ class LoadedLinksTest {
               message.channel() == Channel.DATA
                   && connected.add(List.of(message.from(), message.to()));
           return isFirst && message.message() instanceof DataMessage.Ping
-              ? ofMillis(3000)
+              ? ofSeconds(3)
               : Duration.ZERO;
         });
-    nodes.simulation.runFor(ofMillis(1000));
+    nodes.simulation.runFor(ofSeconds(1));
     // Commits become late, so workers ping others with whom they exchange no rows.
     nodes.simulation.network().setDelay(ofMillis(100), ofMillis(110));
 
@@ -70,7 +71,15 @@ class LoadedLinksTest {
         .network()
         .impair(sender.id(), receiver, new Impairment(Duration.ZERO, 0, _ -> 50 << 20));
     // These rows take the link for 0.4 s. They are of no generation, so only their size counts.
-    DataMessage rows = new DataMessage.Numbered(0, new DataMessage.Rows(new DataMessage.Leg(Stamp.ORIGIN, 0, 0), new Parcels(new int[2], List.of(new byte[20 << 20])), 0, new BitSet(), false));
+    DataMessage rows =
+        new DataMessage.Numbered(
+            0,
+            new DataMessage.Rows(
+                new DataMessage.Leg(Stamp.ORIGIN, 0, 0),
+                new Parcels(new int[2], List.of(new byte[20 << 20])),
+                0,
+                new BitSet(),
+                false));
     every(ofMillis(500), () -> sender.platform().network().send(receiver, Channel.DATA, rows));
 
     assertNobodyIsLeftOut();

@@ -93,7 +93,8 @@ public final class Steering {
         worst.freeDiskShare() == 0
             ? 0
             : Math.max(TRICKLE_EVENTS, (int) (allocation.laneEvents() * share(worst)));
-    return liveOnDisk.limit(inHeap.limit(wanted, feeds), sources(feeds, EpochPlan.Feed::reading), worst);
+    return liveOnDisk.limit(
+        inHeap.limit(wanted, feeds), sources(feeds, EpochPlan.Feed::reading), worst);
   }
 
   /** Returns the {@linkplain EpochPlan.Feed#reservedEvents reserve} of a bystander's source. */
@@ -135,7 +136,9 @@ public final class Steering {
     prices.forgetEvents();
   }
 
-  /** Takes note of the {@linkplain SourceBacklogs#bystanders bystanders}. They count for a while. */
+  /**
+   * Takes note of the {@linkplain SourceBacklogs#bystanders bystanders}. They count for a while.
+   */
   public void bystanders(Set<RelationId> sources, long nowNanos) {
     if (!sources.isEmpty() || nowNanos - bystandersNanos >= PlacementLimits.LONGEST_YIELD_NANOS) {
       bystanders = sources;

@@ -145,7 +145,8 @@ public final class SlowWorkers {
       if (workers.isSteady(node)) {
         Delays told = workers.status(node).delays();
         long stoppedNanos = told.stoppedNanos() + workers.stopSoFarNanos(node);
-        reports.put(node, new Delays(stoppedNanos, told.syncNanos(), told.loadNanos(), told.links()));
+        reports.put(
+            node, new Delays(stoppedNanos, told.syncNanos(), told.loadNanos(), told.links()));
       } else if (workers.hasJustWoken(node) && !replicas.inSync().containsKey(node)) {
         trust.withdraw(node, Cause.SILENCE);
       }
@@ -156,7 +157,8 @@ public final class SlowWorkers {
       Delays own = reports.getOrDefault(network.self(), Delays.NONE);
       SortedMap<NodeId, LinkDelay> all = links.delays();
       own.links().forEach((peer, delay) -> all.merge(peer, delay, LinkDelay::max));
-      reports.put(network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), own.loadNanos(), all));
+      reports.put(
+          network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), own.loadNanos(), all));
     }
     while (leaveOutWorst(reports, replicas)) {
       // Its links then count against it alone.
@@ -222,7 +224,8 @@ public final class SlowWorkers {
             if (other == null) {
               return;
             }
-            LinkDelay delay = whole.beyond(Math.max(explained(one, whole), explained(other, whole)));
+            LinkDelay delay =
+                whole.beyond(Math.max(explained(one, whole), explained(other, whole)));
             if (relied.contains(peer)) {
               one.addLink(peer, delay);
             }

@@ -24,7 +24,18 @@ class ManyWorkersTest {
   private static final List<EpochPlan.Feed> FEEDS =
       List.of(
           new EpochPlan.Feed(
-              new RelationId(1), "", IntStream.range(0, 200).toArray(), new long[200], null, true, 0, EpochPlan.Pace.FREE, false, ReaderOrders.NONE, false, List.of()));
+              new RelationId(1),
+              "",
+              IntStream.range(0, 200).toArray(),
+              new long[200],
+              null,
+              true,
+              0,
+              EpochPlan.Pace.FREE,
+              false,
+              ReaderOrders.NONE,
+              false,
+              List.of()));
 
   private final ModelWorker model = new ModelWorker();
 

@@ -324,13 +324,7 @@ public final class EpochPipeline {
     FullestDisk disk = FullestDisk.of(epochs.getLast().plan, context.store());
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
-      epoch
-          .program
-          .plan()
-          .scheduler()
-          .room()
-          .beginEpoch(
-disk.freeBytes(), disk.isReserveLow());
+      epoch.program.plan().scheduler().room().beginEpoch(disk.freeBytes(), disk.isReserveLow());
     }
 
     List<Map<Integer, List<byte[]>>> parcels =

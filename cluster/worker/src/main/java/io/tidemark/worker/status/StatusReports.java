@@ -171,7 +171,10 @@ public final class StatusReports {
         now.fault(),
         strain(now.isSpare() ? null : now.store()),
         new ToCoordinator.Delays(
-            standstills.nanos(), utilisation.overdueSyncNanos(), utilisation.links().nanos(), links.delays()),
+            standstills.nanos(),
+            utilisation.overdueSyncNanos(),
+            utilisation.links().nanos(),
+            links.delays()),
         now.cold(),
         now.store() == null && now.fault() == null,
         now.placement().version(),

@@ -75,7 +75,11 @@ class WriteRoomTest {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, 0.1);
     WriteAdmission write =
         new WriteRoom(
-                new EpochScheduler(0), STORE_BYTES, new FullestDisk(1, 8 << 20, false), () -> usage, () -> 0)
+                new EpochScheduler(0),
+                STORE_BYTES,
+                new FullestDisk(1, 8 << 20, false),
+                () -> usage,
+                () -> 0)
             .forNextWrite();
     var _ = write.spend(0, 2 << 20);
 
@@ -88,7 +92,11 @@ class WriteRoomTest {
     EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);
     scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
     return new WriteRoom(
-        scheduler, STORE_BYTES, new FullestDisk(diskFull ? 0 : 1, Long.MAX_VALUE, false), () -> usage, sentBytes);
+        scheduler,
+        STORE_BYTES,
+        new FullestDisk(diskFull ? 0 : 1, Long.MAX_VALUE, false),
+        () -> usage,
+        sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

@@ -174,7 +174,7 @@ class WriteSequencerTest implements ShardRequests {
             new WriteRoom(
                 new EpochScheduler(0),
                 1 << 30,
-new FullestDisk(1, Long.MAX_VALUE, false),
+                new FullestDisk(1, Long.MAX_VALUE, false),
                 () -> empty,
                 () -> 0),
             DataflowPlan.of(Catalog.EMPTY, 1).newDataflow(),
