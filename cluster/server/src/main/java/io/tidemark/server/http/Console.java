@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.PSQLState;
@@ -42,7 +44,13 @@ final class Console {
   /** A kind of call. Each has its own places, so long statements never keep the overview out. */
   enum Call {
     OVERVIEW(5, 100_000),
-    STATEMENT(300, 1000);
+    STATEMENT(300, 1000),
+
+    /**
+     * Runs nothing, and tells whether the SQL surely only reads. A browser asks beforehand, since a
+     * run that it cancels has no answer.
+     */
+    CHECK(5, 0);
 
     private final int timeoutSeconds;
     private final int maxRows;
@@ -56,7 +64,7 @@ final class Console {
   private final HttpPort.Sql gateway;
   private final boolean secure;
   private final Map<Call, Semaphore> places =
-      Map.of(Call.OVERVIEW, new Semaphore(MAX_CALLS), Call.STATEMENT, new Semaphore(MAX_CALLS));
+      Stream.of(Call.values()).collect(toMap(call -> call, _ -> new Semaphore(MAX_CALLS)));
 
   Console(HttpPort.Sql gateway, boolean secure) {
     this.gateway = gateway;
@@ -67,22 +75,6 @@ final class Console {
     try (InputStream in = requireNonNull(Console.class.getResourceAsStream(name), name)) {
       return new HttpReply(HTTP_OK, type + "; charset=utf-8", in.readAllBytes());
     }
-  }
-
-  /**
-   * Tells whether the request's SQL surely only reads. A browser asks beforehand, since a run that
-   * it cancels has no answer.
-   */
-  static HttpReply onlyReads(HttpRequest request) {
-    boolean onlyReads;
-    try {
-      onlyReads = WholeScript.check(request.body());
-    } catch (SQLException _) {
-      // Its run will be refused, with the reason.
-      onlyReads = true;
-    }
-    return new HttpReply(
-        HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(onlyReads));
   }
 
   /**
@@ -127,13 +119,14 @@ final class Console {
     boolean onlyReads = false;
     try (BaseConnection connection = connect(login[0], login[1])) {
       onlyReads = WholeScript.check(request.body());
-      var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
-      if (!request.abandoned().isDone()) {
+      answer.put("onlyReads", onlyReads);
+      if (maxRows > 0 && !request.abandoned().isDone()) {
+        var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
         Results.run(connection, request.body(), onlyReads, maxRows, answer.putArray("results"));
       }
     } catch (SQLException e) {
       if (!onlyReads
-          || maxRows == 1
+          || maxRows <= 1
           || !PSQLState.COMMUNICATION_ERROR.getState().equals(e.getSQLState())) {
         throw e;
       }

@@ -76,7 +76,7 @@ public final class HttpPort implements AutoCloseable {
       case "GET /graph.js" -> Console.file("graph.js", "text/javascript");
       case "GET /console.css" -> Console.file("console.css", "text/css");
       case "POST /overview" -> requireNonNull(console).run(Console.Call.OVERVIEW, request);
-      case "POST /only-reads" -> Console.onlyReads(request);
+      case "POST /only-reads" -> requireNonNull(console).run(Console.Call.CHECK, request);
       case "POST /sql" -> requireNonNull(console).run(Console.Call.STATEMENT, request);
       default -> HttpReply.text(HTTP_NOT_FOUND, "not found");
     };

@@ -355,13 +355,13 @@ byId('query').addEventListener('submit', async event => {
   showRunning(true);
   byId('results').replaceChildren();
   const signal = AbortSignal.any([mine.ended.signal, cancelled.signal]);
-  const onlyReads = await run('only-reads', sql, mine, signal);
-  const {results, sqlstate, error, unanswered} = onlyReads.error ? onlyReads : await run('sql', sql, mine, signal);
+  const check = await run('only-reads', sql, mine, signal);
+  const {results, sqlstate, error, unanswered} = check.error ? check : await run('sql', sql, mine, signal);
   if (session !== mine) {
     return;
   }
   const reason = cancelled.signal.aborted ? 'Cancelled.' : error;
-  const failure = unanswered && onlyReads === false
+  const failure = unanswered && check.onlyReads === false
     ? `${reason} A change may have taken effect, so check before you run it again.`
     : sqlstate ? `${error} (${sqlstate})` : reason;
   byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : describeResults(results)));

@@ -633,6 +633,10 @@ class ConsoleTest {
   }
 
   private static String post(String script) {
+    return post("/sql", script, "-u", "tidemark:" + cluster.password());
+  }
+
+  private static String post(String path, String script, String loginOption, String login) {
     return Commands.run(
             "curl",
             "-sS",
@@ -640,11 +644,11 @@ class ConsoleTest {
             "*",
             "--cacert",
             cluster.certificate().toString(),
-            "-u",
-            "tidemark:" + cluster.password(),
+            loginOption,
+            login,
             "--data-binary",
             script,
-            url(0, "/sql"))
+            url(0, path))
         .checkedOutput();
   }
 
