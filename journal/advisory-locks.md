@@ -13,4 +13,17 @@ A gateway sends all keys that it holds or wants twice a second, and at each chan
 
 A coordinator that has just started has forgotten its leases, so for that time it only renews. That is also why the first lock in a new cluster waits. Three gateways can split three votes, so a try repeats for 200 ms, after random pauses, before it says false.
 
-The first version leased for 12 s and did not fence, which [gave two holders](runs/tested-teams-tools.md). Now no write is sent or repeated once the 10 s are over, and the other 18 s cover the 16 s in which one that was sent may still appear. A gateway that lives keeps the key until the outcome is known, or for those 18 s. DDL is not fenced: its backfill goes on, and a rival's DDL on the same relations conflicts. A change of the coordinators relies on the holder renewing with the new ones before a rival asks them, unless they have just started. `AdvisoryLocksTest` covers contention and a paused holder, but not that change.
+The first version leased for 12 s and did not fence, which [gave two holders](runs/tested-teams-tools.md). Now no write is sent or repeated once the 10 s are over, and the other 18 s cover the 16 s in which one that was sent may still appear. A gateway that lives keeps the key until the outcome is known, or for those 18 s. A change of the coordinators relies on the holder renewing with the new ones before a rival asks them, unless they have just started. `AdvisoryLocksTest` covers contention and a paused holder, but not that change.
+
+## DDL
+
+At first DDL was not fenced. A backfill outlived its gateway and was published under the next holder, and a gateway that woke from a pause could still send a `DROP`.
+
+| Option | Verdict |
+| --- | --- |
+| End the session before its next change | It was so already. It stops neither a statement that is being planned nor one that is logged. |
+| Cancel a backfill whose gateway is silent | A new leader starts that timer anew, and can publish the view first. It also throws hours of work away. |
+| Let no lease expire while its gateway has a backfill | Leases are in memory, so a restart forgets them while the backfill goes on. |
+| Log the session's keys with the statement | Chosen. As in PostgreSQL, the lock lasts until the statement ends. |
+
+No coordinator grants a key of a running backfill, and one that knows no leader grants none. A grant names the catalog's version, and the new holder waits until it can read that. A gateway neither sends nor repeats DDL once a lock is lost, and the leader ignores DDL for whose keys it has no fresh lease. That alone failed its test: a link that held messages up delivered the old renewals just ahead of the `DROP`. So a lease that had lapsed admits no DDL for 10 s. `LockedDefinitionsTest` has these cases in the simulation. A dead holder's backfill that never ends keeps the lock until its view is dropped.

@@ -369,7 +369,9 @@ public final class Coordinator {
       case GatewayStatus status -> requests().renew(from, status, state, leader);
       case ToCoordinator.AskGateways question -> requests().askGateways(from, question);
       case ToCoordinator.ClaimLocks claim ->
-          locks.vote(from, claim).ifPresent(vote -> network.send(from, Channel.GATEWAY, vote));
+          locks
+              .vote(from, claim, state, log().isCaughtUp() && log().leader().isPresent())
+              .ifPresent(vote -> network.send(from, Channel.GATEWAY, vote));
       case ToCoordinator.TellGateway(NodeId asker, var answer) ->
           network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {
@@ -444,7 +446,8 @@ public final class Coordinator {
   }
 
   private GatewayRequests requests() {
-    return new GatewayRequests(network, log(), register(), workers, gateways, announcer, reporter);
+    return new GatewayRequests(
+        network, log(), register(), workers, gateways, locks, announcer, reporter);
   }
 
   private void announce() {

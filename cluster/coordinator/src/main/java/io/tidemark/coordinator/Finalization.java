@@ -17,7 +17,7 @@ final class Finalization {
   private Finalization() {}
 
   static boolean isAskedBy(Command command) {
-    return command instanceof Command.Define(Statement.Ddl ddl, _)
+    return command instanceof Command.Define(Statement.Ddl ddl, _, _)
         && ddl.parts().contains(new Statement.FinalizeUpgrade());
   }
 

@@ -32,6 +32,7 @@ record GatewayRequests(
     NodeRegistry register,
     WorkerHeartbeats workers,
     GatewayLeases gateways,
+    LockLeases locks,
     Announcer announcer,
     ClusterReporter reporter) {
   void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
@@ -106,7 +107,7 @@ record GatewayRequests(
     } else if (command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
-    } else if (receipts.isNew(id)) {
+    } else if (receipts.isNew(id) && locks.allow(gateway, command)) {
       Outcome.Failed refusal = refusal(command, state, leader);
       if (refusal == null) {
         leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
@@ -121,7 +122,7 @@ record GatewayRequests(
     if (Finalization.isAskedBy(command)) {
       return Finalization.refusal(reporter.report(state, leader, register, announcer).nodes());
     }
-    if (command instanceof Command.Define(Statement.Ddl ddl, _)
+    if (command instanceof Command.Define(Statement.Ddl ddl, _, _)
         && ddl.parts().stream().anyMatch(Statement.ResetTime.class::isInstance)
         && !state.history().latest().isTimeAhead()) {
       return new Outcome.Failed(

@@ -1,26 +1,37 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.protocol.Command;
 import io.tidemark.protocol.ToCoordinator.ClaimLocks;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One coordinator's votes on advisory locks. A gateway holds a lock while a majority leases it the
- * key. Nothing is stored, so for one lease's time after its start a coordinator only renews. It
- * belongs to the coordinator's loop.
+ * key. Nothing is stored, so for one lease's time after its start a coordinator only renews. A
+ * backfill outlives its gateway, so the log has the keys of its session, and nobody gets them anew
+ * until it has ended. It belongs to the coordinator's loop.
  */
 final class LockLeases {
   private static final long LEASE_NANOS = ClaimLocks.LEASE.toNanos();
+  private static final long TRUSTED_NANOS = ClaimLocks.TRUSTED.toNanos();
 
-  private record Lease(long round, long sinceNanos, List<Long> keys) {}
+  /** What a gateway has been granted. Its DDL counts only from {@code trustedFromNanos} on. */
+  private record Lease(long round, long sinceNanos, long trustedFromNanos, List<Long> keys) {
+    boolean hasLapsed(long nowNanos) {
+      return nowNanos - sinceNanos > LEASE_NANOS;
+    }
+  }
 
   private final Clock clock;
   private final long startNanos;
@@ -31,30 +42,58 @@ final class LockLeases {
     startNanos = clock.nanos();
   }
 
-  /** Returns no answer to a claim that a later one has overtaken. */
-  Optional<ToGateway.LocksGranted> vote(NodeId gateway, ClaimLocks claim) {
+  /** Returns false for DDL that has been on its way for longer than its locks have lasted. */
+  boolean allow(NodeId gateway, Command command) {
+    List<Long> needed = locksOf(command);
+    Lease lease = byGateway.get(gateway);
+    return needed.isEmpty()
+        || (lease != null
+            && clock.nanos() - lease.sinceNanos < TRUSTED_NANOS
+            && clock.nanos() - lease.trustedFromNanos >= 0
+            && lease.keys.containsAll(needed));
+  }
+
+  private static List<Long> locksOf(Command command) {
+    return command instanceof Command.Define define ? define.locks() : List.of();
+  }
+
+  /**
+   * Returns no answer to a claim that a later one has overtaken.
+   *
+   * @param isCurrent whether the state follows a leader's log, without which it only renews
+   */
+  Optional<ToGateway.LocksGranted> vote(
+      NodeId gateway, ClaimLocks claim, ClusterState state, boolean isCurrent) {
     long now = clock.nanos();
-    byGateway.values().removeIf(lease -> now - lease.sinceNanos > LEASE_NANOS);
     Lease earlier = byGateway.get(gateway);
-    if (earlier != null && earlier.round >= claim.round()) {
+    if (earlier != null && !earlier.hasLapsed(now) && earlier.round >= claim.round()) {
       return Optional.empty();
     }
     byGateway.remove(gateway);
     Set<Long> taken =
         byGateway.values().stream()
+            .filter(lease -> !lease.hasLapsed(now))
             .flatMap(lease -> lease.keys.stream())
-            .collect(Collectors.toSet());
-    List<Long> wanted = now - startNanos > LEASE_NANOS ? claim.wanted() : List.of();
-    List<Long> granted =
-        Stream.concat(claim.held().stream(), wanted.stream())
-            .filter(key -> !taken.contains(key))
-            .toList();
-    byGateway.put(gateway, new Lease(claim.round(), now, granted));
+            .collect(Collectors.toCollection(HashSet::new));
+    List<Long> granted = new ArrayList<>(claim.held());
+    granted.removeAll(taken);
+    Catalog catalog = state.history().newestCatalog();
+    catalog.builds().forEach(build -> taken.addAll(locksOf(state.requestOf(build).command())));
+    if (isCurrent && now - startNanos > LEASE_NANOS) {
+      claim.wanted().stream().filter(key -> !taken.contains(key)).forEach(granted::add);
+    }
+    long trustedFromNanos = earlier == null ? now : earlier.trustedFromNanos;
+    if (earlier != null && earlier.hasLapsed(now) && !claim.held().isEmpty()) {
+      // The claim may have been held up with DDL behind it. A true holder will repeat that.
+      trustedFromNanos = now + TRUSTED_NANOS;
+    }
+    byGateway.put(gateway, new Lease(claim.round(), now, trustedFromNanos, granted));
     return Optional.of(
         new ToGateway.LocksGranted(
             claim.round(),
             claim.sentNanos(),
-            granted,
-            claim.wanted().stream().filter(taken::contains).toList()));
+            List.copyOf(granted),
+            claim.wanted().stream().filter(taken::contains).toList(),
+            catalog.version()));
   }
 }

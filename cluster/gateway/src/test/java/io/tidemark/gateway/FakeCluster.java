@@ -10,6 +10,7 @@ import io.tidemark.query.QueryMemory;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.write.Requests;
+import io.tidemark.router.AdvisoryLock;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.router.Pressure;
@@ -185,7 +186,8 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> execute(Statement.Ddl statement, CompletableFuture<?> cancel) {
+  public CompletableFuture<Void> execute(
+      Statement.Ddl statement, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
     ddl.add(statement instanceof Statement.Steps signed ? signed.unwrapped() : statement);
     cancels.add(cancel);
     return changeOutcome;

@@ -17,8 +17,13 @@ public sealed interface Command {
    * Changes the catalog. The result is the catalog version that has the change.
    *
    * @param author who must still have the right to it when it takes effect
+   * @param locks the keys of its session's advisory locks, which nobody gets while it builds
    */
-  record Define(Statement.Ddl ddl, @Nullable Actor author) implements Command {
+  record Define(Statement.Ddl ddl, @Nullable Actor author, List<Long> locks) implements Command {
+    public Define(Statement.Ddl ddl, @Nullable Actor author) {
+      this(ddl, author, List.of());
+    }
+
     public Define(Statement.Ddl ddl) {
       this(ddl, null);
     }

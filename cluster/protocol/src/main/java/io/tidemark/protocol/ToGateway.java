@@ -70,8 +70,13 @@ public sealed interface ToGateway {
   record SessionsAsked(NodeId asker, long id, SessionOrder order, List<NodeId> gateways)
       implements ToGateway {}
 
-  /** Answers {@link ToCoordinator.ClaimLocks}. A key that is in neither list is undecided. */
-  record LocksGranted(long round, long sentNanos, List<Long> granted, List<Long> taken)
+  /**
+   * Answers {@link ToCoordinator.ClaimLocks}. A key that is in neither list is undecided.
+   *
+   * @param catalogVersion has all DDL of the granted keys' earlier holders
+   */
+  record LocksGranted(
+      long round, long sentNanos, List<Long> granted, List<Long> taken, long catalogVersion)
       implements ToGateway {}
 
   /** The sessions of one of {@code gateways} that an order has reached. */

@@ -4,6 +4,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A key that one session of the whole cluster holds. Safe from any thread. */
 public interface AdvisoryLock {
+  long key();
+
   /** Returns whether its lease is running out, so that its session may begin no more changes. */
   boolean isLost();
 

@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import com.google.common.base.Suppliers;
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -40,10 +41,15 @@ final class AdvisoryLocks {
 
   private static final int LONGEST_BACKOFF_MILLIS = 50;
 
+  private static final Outcome.Failed DDL_PENDING =
+      new Outcome.Failed(
+          SqlState.CANNOT_CONNECT_NOW, "the lock waits for earlier DDL, and no epochs commit");
+
   private final Platform platform;
   private final Clock clock;
   private final Loop loop;
   private final Supplier<CoordinatorList> roster;
+  private final Visibility visibility;
   private final IntConsumer endSession;
   private final Supplier<RandomGenerator> random;
   private final Map<Long, Claim> claims = new TreeMap<>();
@@ -58,7 +64,12 @@ final class AdvisoryLocks {
       CompletableFuture<Optional<AdvisoryLock>> result) {}
 
   AdvisoryLocks(
-      Platform platform, Loop loop, Supplier<CoordinatorList> roster, IntConsumer endSession) {
+      Platform platform,
+      Loop loop,
+      Supplier<CoordinatorList> roster,
+      Visibility visibility,
+      IntConsumer endSession) {
+    this.visibility = visibility;
     this.platform = platform;
     this.loop = loop;
     this.roster = roster;
@@ -78,7 +89,7 @@ final class AdvisoryLocks {
   void receive(NodeId coordinator, ToGateway.LocksGranted vote) {
     for (Claim claim : List.copyOf(claims.values())) {
       if (vote.round() >= claim.firstRound && vote.granted().contains(claim.request.key)) {
-        claim.granted(coordinator, vote.sentNanos());
+        claim.granted(coordinator, vote);
       } else if (vote.round() >= claim.firstRound && vote.taken().contains(claim.request.key)) {
         claim.refusedBy(coordinator);
       }
@@ -150,6 +161,7 @@ final class AdvisoryLocks {
     private volatile long confirmedNanos;
     volatile boolean isHeld;
     private boolean hasEndedSession;
+    private long catalogVersion;
 
     /** Its session, and each of that one's changes that may still take effect. */
     private int users = 1;
@@ -158,8 +170,9 @@ final class AdvisoryLocks {
       this.request = request;
     }
 
-    void granted(NodeId coordinator, long sentNanos) {
-      grants.merge(coordinator, sentNanos, Math::max);
+    void granted(NodeId coordinator, ToGateway.LocksGranted vote) {
+      grants.merge(coordinator, vote.sentNanos(), Math::max);
+      catalogVersion = Math.max(catalogVersion, vote.catalogVersion());
       CoordinatorList voters = roster.get();
       List<Long> times =
           voters.coordinators().stream()
@@ -173,10 +186,30 @@ final class AdvisoryLocks {
       confirmedNanos = times.get(times.size() - voters.majority());
       if (!isHeld && clock.nanos() - confirmedNanos < TRUSTED_NANOS / 2) {
         isHeld = true;
-        if (!request.result.complete(Optional.of(this))) {
-          withdraw();
-        }
+        handOverAt(catalogVersion);
       }
+    }
+
+    /** The last holder may have died while its DDL was logged, but not yet in an epoch. */
+    private void handOverAt(long version) {
+      var _ =
+          visibility
+              .await(snapshot -> snapshot.catalog().version() >= version, DDL_PENDING)
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      request.result.completeExceptionally(failure);
+                    }
+                    if (!request.result.complete(Optional.of(this))) {
+                      withdraw();
+                    }
+                  },
+                  loop);
+    }
+
+    @Override
+    public long key() {
+      return request.key;
     }
 
     void refusedBy(NodeId coordinator) {

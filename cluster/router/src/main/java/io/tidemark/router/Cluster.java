@@ -107,9 +107,16 @@ public interface Cluster {
   /**
    * Completes once later queries see the change, which for a view is after it has been built.
    *
+   * @param held the session's locks. The change takes effect before their next holder, or never.
    * @param cancel complete it to stop the statement. The result still tells what became of it.
    */
-  CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel);
+  CompletableFuture<Void> execute(
+      Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel);
+
+  /** Does the same for a session without locks. */
+  default CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    return execute(ddl, List.of(), cancel);
+  }
 
   /**
    * Commits a transaction's DDL and its writes together, as {@link #execute} and {@link #write} do.

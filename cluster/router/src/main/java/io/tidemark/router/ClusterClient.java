@@ -105,7 +105,8 @@ public final class ClusterClient implements Cluster {
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
-    locks = new AdvisoryLocks(platform, loop, roster, sessions::terminate);
+    locks = new AdvisoryLocks(platform, loop, roster, visibility, sessions::terminate);
+    formulas = new FailingFormulas(platform, loop, this::newest);
     commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
     refusals = new Refusals(commands, loop);
     writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
@@ -236,8 +237,9 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
-    return definitions.execute(ddl, cancel);
+  public CompletableFuture<Void> execute(
+      Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
+    return definitions.execute(ddl, held, cancel);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +36,20 @@ final class CoordinatorCommands {
 
   <T> CompletableFuture<T> run(Command command, Class<T> resultType, Outcome.Failed onSilence) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    loop.execute(() -> submit(command, onSilence, result));
+    loop.execute(() -> submit(command, List.of(), onSilence, result));
     return result.thenApply(bytes -> Codec.decode(bytes, resultType));
   }
 
   /** Completes with the catalog version that has the change. */
   CompletableFuture<Long> define(
-      Statement.Ddl ddl, @Nullable Actor author, CompletableFuture<?> cancel) {
+      Statement.Ddl ddl,
+      @Nullable Actor author,
+      List<AdvisoryLock> held,
+      CompletableFuture<?> cancel) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
+    Command define = new Command.Define(ddl, author, held.stream().map(AdvisoryLock::key).toList());
     loop.execute(() -> {
-      Command stop =
-          new Command.Cancel(submit(new Command.Define(ddl, author), Outcomes.UNKNOWN, result));
+      Command stop = new Command.Cancel(submit(define, held, Outcomes.UNKNOWN, result));
       var _ = cancel.thenCompose(_ -> run(stop, Long.class, Outcomes.UNKNOWN));
     });
     return result.thenApply(bytes -> Codec.decode(bytes, Long.class));
@@ -63,16 +67,24 @@ final class CoordinatorCommands {
     requester.tick();
   }
 
-  private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
+  /** Neither sends nor repeats a command once one of the locks that it needs is lost. */
+  private long submit(
+      Command command,
+      List<AdvisoryLock> held,
+      Outcome.Failed onSilence,
+      CompletableFuture<byte[]> result) {
     Packed packed = Packed.of(command);
     return requester.submit(
-        id ->
+        id -> {
+          if (held.stream().noneMatch(AdvisoryLock::isLost)) {
             platform
                 .network()
                 .sendToAll(
                     roster.get().coordinators(),
                     Channel.COORDINATOR,
-                    new ToCoordinator.Submit(id, command instanceof Command.Administer, packed)),
+                    new ToCoordinator.Submit(id, command instanceof Command.Administer, packed));
+          }
+        },
         onSilence,
         result);
   }

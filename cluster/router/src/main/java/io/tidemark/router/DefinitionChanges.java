@@ -79,8 +79,9 @@ final class DefinitionChanges {
     this.writes = writes;
   }
 
-  CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
-    return apply(ddl, false, cancel, NOT_YET_COMMITTED)
+  CompletableFuture<Void> execute(
+      Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
+    return apply(ddl, held, false, cancel, NOT_YET_COMMITTED)
         .thenCompose(_ -> awaitStarts(ddl))
         .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
   }
@@ -127,7 +128,8 @@ final class DefinitionChanges {
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
     CompletableFuture<Boolean> abandon = new CompletableFuture<>();
-    return apply(ddl, cautious, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
+    // It takes effect with its writes, and those heed the locks of their session.
+    return apply(ddl, List.of(), cautious, CompletableFuture.anyOf(cancel, abandon), GIVEN_UP)
         .exceptionally(failure -> {
           // Without the writes nothing takes effect, so the outcome is known.
           throw stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
@@ -199,7 +201,11 @@ final class DefinitionChanges {
   }
 
   private CompletableFuture<Void> apply(
-      Statement.Ddl sent, boolean cautious, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
+      Statement.Ddl sent,
+      List<AdvisoryLock> held,
+      boolean cautious,
+      CompletableFuture<?> cancel,
+      Outcome.Failed ifUnseen) {
     Actor author = sent instanceof Statement.Steps signed ? signed.author() : null;
     Statement.Ddl ddl = sent instanceof Statement.Steps signed ? signed.unwrapped() : sent;
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
@@ -210,8 +216,8 @@ final class DefinitionChanges {
             snapshot ->
                 ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
                     ? planAside(ddl, cautious, snapshot, cancel)
-                        .thenComposeAsync(planned -> commands.define(planned, author, cancel), loop)
-                    : commands.define(plan(ddl, cautious, snapshot), author, cancel),
+                        .thenComposeAsync(planned -> commands.define(planned, author, held, cancel), loop)
+                    : commands.define(plan(ddl, cautious, snapshot), author, held, cancel),
             loop)
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));

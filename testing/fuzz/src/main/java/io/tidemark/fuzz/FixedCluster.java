@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.Requests;
+import io.tidemark.router.AdvisoryLock;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.router.Pressure;
@@ -146,7 +147,8 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<Void> execute(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+  public CompletableFuture<Void> execute(
+      Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
     return CompletableFuture.allOf();
   }
 

@@ -118,10 +118,11 @@ public final class Resumptions {
         }
       }
     }
+    Command.Define sent = (Command.Define) request.command();
     return new CommitLogRecord.Submitted(
         request.gateway(),
         request.id(),
-        new Command.Define(transaction.with(steps), ((Command.Define) request.command()).author()));
+        new Command.Define(transaction.with(steps), sent.author(), sent.locks()));
   }
 
   /** Returns the source that a step resumes, unless its own transaction creates that. */

@@ -110,13 +110,16 @@ public final class ChangeSender {
   /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
     locks.requireAll();
-    return track(new DdlCommit(services, actor.get(), start(false)).apply(ddl));
+    return track(new DdlCommit(services, actor.get(), locks.held(), start(false)).apply(ddl));
   }
 
   CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes, Claims claims) {
     return track(
         new DdlCommit(
-                services, Actor.of(actor.get().user()), start(writes != null && !writes.isEmpty()))
+                services,
+                Actor.of(actor.get().user()),
+                locks.held(),
+                start(writes != null && !writes.isEmpty()))
             .commit(ddl, writes, claims, lockTimeout()));
   }
 

@@ -4,15 +4,17 @@ import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
+import io.tidemark.router.AdvisoryLock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a transaction's DDL, and has the cluster commit it together with the writes. */
-record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
+record DdlCommit(Services services, Actor author, List<AdvisoryLock> locks, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
     Catalog catalog = services.cluster().newest().catalog();
@@ -23,7 +25,7 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
     return services
         .sourceChecks()
         .apply(ddl, before, after)
-        .thenCompose(checked -> services.cluster().execute(signed(checked), cancel))
+        .thenCompose(checked -> services.cluster().execute(signed(checked), locks, cancel))
         .thenCompose(_ -> releaseSlots(before));
   }
 

@@ -108,7 +108,7 @@ public final class OwnLocks {
     }
   }
 
-  private List<AdvisoryLock> held() {
+  List<AdvisoryLock> held() {
     return byKey.values().stream()
         .filter(OwnLocks::isUsed)
         .map(uses -> uses.lock.resultNow().orElseThrow())

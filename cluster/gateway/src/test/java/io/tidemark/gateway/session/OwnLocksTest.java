@@ -32,6 +32,11 @@ class OwnLocksTest implements AdvisoryLock {
   }
 
   @Override
+  public long key() {
+    return 1;
+  }
+
+  @Override
   public boolean isLost() {
     return isLost;
   }

@@ -43,7 +43,7 @@ final class OldCatalogKeeper {
   /** Carries out what a new request does to the catalog. */
   void run(CommitLogRecord.Submitted request) {
     try {
-      if (request.command() instanceof Command.Define(var ddl, _)) {
+      if (request.command() instanceof Command.Define(var ddl, _, _)) {
         draft.answer(request, define(request, ddl));
       } else if (request.command() instanceof Command.Cancel(long sequence)) {
         cancel(request, sequence);
@@ -158,7 +158,7 @@ final class OldCatalogKeeper {
     Catalog catalog = draft.catalog();
     try {
       if (draft.requestOf(build).command()
-          instanceof Command.Define(Statement.Steps transaction, _)) {
+          instanceof Command.Define(Statement.Steps transaction, _, _)) {
         OldAuthors.require(transaction, catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {
