@@ -12,4 +12,8 @@ A stored row fails as a whole, so queries and views that do not read the formula
 **Not built.** The aggregate could compute the formula before and after each change of a group. But it knows nothing of the groups that failed earlier, so the count would go below zero as they heal.
 Each upgrade, and each replacement that keeps the totals, would first have to read all groups. No answer is wrong.
 
-**Test.** `failing-formula-is-not-counted.case` is expected to fail.
+**Also not built.** Workers could sweep their groups all the time, which every cluster would pay for. A full scan for each read of the table would be exact, but a console reads it each second. Noting the failures that reads meet would miss a view that nobody has read yet.
+
+**Fix.** A gateway counts the groups when `tidemark.failures` is read, so no event costs more, and old views need no upgrade. Small views are counted at the reader's epoch. Large ones are swept for a hundredth of the time, with each page at the newest epoch, since a held epoch makes writes dearer. Their count can be minutes old, and each gateway that is asked sweeps for itself.
+
+**Test.** `failing-formula-is-counted.case`, `FailingFormulasTest` and `ConsoleTest`.

@@ -70,6 +70,7 @@ public final class ClusterClient implements Cluster {
   private final Visibility visibility;
   private final SessionDirectory sessions;
   private final AdvisoryLocks locks;
+  private final FailingFormulas formulas;
   private final CoordinatorCommands commands;
   private final Refusals refusals;
   private final UserWrites writes;
@@ -309,6 +310,10 @@ public final class ClusterClient implements Cluster {
   @Override
   public void endLease() {
     lease.end();
+  }
+
+  FailingFormulas formulas() {
+    return formulas;
   }
 
   SessionDirectory sessions() {

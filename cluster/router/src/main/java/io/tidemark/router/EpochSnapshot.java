@@ -188,7 +188,10 @@ final class EpochSnapshot implements Snapshot {
       return CompletableFuture.completedFuture(HistoryRows.sourceGaps(catalog()));
     }
     if (table.id().equals(SystemRelations.FAILURES.id())) {
-      return CompletableFuture.completedFuture(HistoryRows.failures(heard.epoch(), catalog()));
+      return client
+          .formulas()
+          .count(this)
+          .thenApply(counts -> HistoryRows.failures(heard.epoch(), catalog(), counts));
     }
     if (table.id().equals(SystemRelations.SOURCES.id())) {
       return client

@@ -41,7 +41,8 @@ final class HistoryRows {
     return SystemRows.batch(SystemRelations.VIEW_OFFSETS, rows);
   }
 
-  static Batch failures(CommittedEpoch epoch, Catalog catalog) {
+  /** Takes what {@link FailingFormulas} has counted. */
+  static Batch failures(CommittedEpoch epoch, Catalog catalog, Map<RelationId, Long> formulas) {
     Map<RelationId, Long> counts = new HashMap<>();
     RelationStatus.all(ViewError.class, epoch.errors())
         .forEach(error -> counts.merge(error.view(), error.rows(), Long::sum));
@@ -53,8 +54,10 @@ final class HistoryRows {
         rows.add(row(relation.name(), count, null, null, late));
       } else if (relation instanceof Relation.View view && !view.building() && !view.isIndex()) {
         boolean skips = SkippedRows.areKept(view);
+        count += formulas.getOrDefault(view.id(), 0L);
         // Release 0.1.0 did not count all such rows.
-        count = count == 0 && view.layoutVersion() == 0 ? null : count;
+        boolean isWhole = view.layoutVersion() > 0 && (skips || formulas.containsKey(view.id()));
+        count = count == 0 && !isWhole ? null : count;
         rows.add(row(view.name(), null, skips ? null : count, skips ? count : null, null));
       }
     }

@@ -30,7 +30,9 @@ class FailuresTest {
                 false)
             .inheriting(plan, layout, null);
     Vector failingRows =
-        HistoryRows.failures(CommittedEpoch.ORIGIN, new Catalog(1, 1001, List.of(view))).column(2);
+        HistoryRows.failures(
+                CommittedEpoch.ORIGIN, new Catalog(1, 1001, List.of(view)), Map.of(view.id(), 0L))
+            .column(2);
     assertThat(failingRows.isNull(0)).isEqualTo(layout == 0);
   }
 }

@@ -17,8 +17,10 @@ import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,14 @@ public final class GroupReader implements RowReader.OfSingleRows {
       columns[wanted[i]] = rows.column(i);
     }
     return new Batch(columns, rows.size());
+  }
+
+  /** Reads groups, and counts those that fail although all their rows are sound. */
+  public long countFailingFormulas(BytesVector keys, BytesVector values) {
+    var _ = read(keys, values);
+    Set<Integer> failing = new HashSet<>(failedEntries);
+    decoder.failures().forEach(failure -> failing.remove(decoder.storedRow(failure.row())));
+    return failing.size();
   }
 
   @Override

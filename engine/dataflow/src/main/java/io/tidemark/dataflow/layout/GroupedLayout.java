@@ -3,6 +3,7 @@ package io.tidemark.dataflow.layout;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.rewrite.ReuseErrorMasking;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
@@ -56,6 +57,11 @@ record GroupedLayout(
   @Override
   public Distribution.@Nullable Banded bands() {
     return grouping.input().placement() instanceof Distribution.Banded bands ? bands : null;
+  }
+
+  @Override
+  public boolean hasFallibleFormulas() {
+    return output.expressions().anyMatch(ReuseErrorMasking::canFail);
   }
 
   @Override

@@ -136,6 +136,14 @@ public sealed interface StoredLayout
     return defaultBytes(wanted) > 1024;
   }
 
+  /**
+   * Returns whether reads compute something that can fail. Its reader is then a {@link
+   * GroupReader}.
+   */
+  default boolean hasFallibleFormulas() {
+    return false;
+  }
+
   /** Returns a decoder for one thread. Columns that are not wanted may be empty vectors. */
   default RowDecoder newDecoder(BitSet wanted) {
     RowReader reader = newReader(wanted);

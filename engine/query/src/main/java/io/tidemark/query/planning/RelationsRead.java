@@ -97,7 +97,7 @@ public final class RelationsRead {
    * Returns what a worker needs to decode the rows that a plan reads. That goes with every request
    * of a scan, so a view comes with its graph but no plan, and with only the columns of its inputs.
    */
-  static Catalog catalogToScan(Rel plan, Catalog catalog) {
+  public static Catalog catalogToScan(Rel plan, Catalog catalog) {
     SortedMap<RelationId, Relation> needed = new TreeMap<>();
     for (RelationId id : Rels.scanned(plan)) {
       for (Relation relation : relationsToScan(id, catalog)) {

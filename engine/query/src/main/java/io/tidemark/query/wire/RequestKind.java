@@ -12,6 +12,7 @@ public enum RequestKind {
   SWEEP(7),
   READ_RANGE(8),
   COUNT_ROWS(9),
+  COUNT_FAILING(10),
   READ_CHANGED(16),
   /** The epochs at which some tables are to be read, which another request follows. */
   READ_EARLIER(17),

@@ -8,6 +8,7 @@ import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
+import io.tidemark.query.read.FormulaScan;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.query.read.KeyRead;
 import io.tidemark.query.read.PageRequest;
@@ -28,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,9 @@ public final class ShardReads {
       case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
       case COUNT_ROWS -> TableSize.serve(in, shard, others);
+      case COUNT_FAILING ->
+          withinLongestPage(
+              timer, () -> FormulaScan.serve(in, shard, others, timer.apply(USUAL_PAGE)));
       case SCAN_PAGE -> page(PageRequest.decode(in), shard, others, timer);
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS,
@@ -125,8 +130,13 @@ public final class ShardReads {
         throw tooCostly();
       }
     }
+    return withinLongestPage(timer, () -> run.apply(timer.apply(USUAL_PAGE)));
+  }
+
+  private static byte[] withinLongestPage(
+      Function<Duration, WorkLimit> timer, Supplier<byte[]> page) {
     try {
-      return timer.apply(LONGEST_PAGE).over(() -> run.apply(timer.apply(USUAL_PAGE)));
+      return timer.apply(LONGEST_PAGE).over(page);
     } catch (WorkLimit.Reached _) {
       throw tooCostly();
     }

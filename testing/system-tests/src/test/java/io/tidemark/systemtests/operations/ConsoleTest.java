@@ -363,13 +363,16 @@ class ConsoleTest {
         "CREATE MATERIALIZED VIEW shares AS SELECT 1 / units AS share FROM lots",
         "CREATE MATERIALIZED VIEW top_lot AS SELECT units FROM lots ORDER BY 1 / units LIMIT 1",
         "CREATE MATERIALIZED VIEW top_count AS SELECT count(*) FROM top_lot",
+        "CREATE MATERIALIZED VIEW ratio AS SELECT count(*) / sum(units) AS ratio FROM lots",
         "INSERT INTO lots VALUES (0)");
     try {
       open("reader", "pässword");
       page.awaitText("trouble", "shares fails for 1 of its rows");
       page.awaitText("trouble", "top_count is failing");
-      page.awaitText("staleness", "3 failing");
-      assertThat(page.texts("#graph .stale title")).contains("shares", "top_lot", "top_count");
+      page.awaitText("trouble", "ratio fails for 1 of its rows");
+      page.awaitText("staleness", "4 failing");
+      assertThat(page.texts("#graph .stale title"))
+          .contains("shares", "top_lot", "top_count", "ratio");
     } finally {
       administer("DROP TABLE lots CASCADE");
     }
