@@ -1,9 +1,14 @@
 package io.tidemark.coordinator;
 
+import static java.util.stream.Collectors.joining;
+
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Incident.Cause;
 import io.tidemark.protocol.Incident.Evidence;
@@ -17,6 +22,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures for how long a commit has been due, and remembers why it has not come. */
@@ -28,7 +35,7 @@ final class CommitGaps {
   private long epoch;
   private long onTimeNanos;
   private long lookedNanos;
-  private @Nullable Cause recovery;
+  private @Nullable Supplier<Cause> recovery;
 
   /**
    * The time since commits were last on time.
@@ -47,7 +54,8 @@ final class CommitGaps {
       ClusterState state,
       WorkerHeartbeats workers,
       long nowMillis,
-      Optional<Duration> leaderless) {
+      Optional<Duration> leaderless,
+      Absences absences) {
     clock = platform.clock();
     self = platform.network().self();
     this.state = state;
@@ -63,14 +71,24 @@ final class CommitGaps {
           Math.max(
               Math.min(sinceNanos, leaderless.orElse(Duration.ZERO).toNanos()),
               sinceNanos - (latest.precedesRest() ? PlacementLimits.LONGEST_REST_NANOS : 0));
-      noteRecovery("no coordinator led, until %s took over".formatted(self));
+      // An election can be over before the last leader counts as silent, so this looks later.
+      recovery = () -> election(absences);
     }
+  }
+
+  /** Until all could be heard, the evidence is the weaker, so that a fuller list replaces it. */
+  private Cause election(Absences absences) {
+    String names = absences.since(onTimeNanos).stream().map(NodeId::name).collect(joining(", "));
+    return new Cause(
+        absences.isInformed() ? Evidence.RECOVERY : Evidence.WAIT,
+        "no coordinator led%s, until %s took over"
+            .formatted(names.isEmpty() ? "" : " in the absence of " + names, self));
   }
 
   /** Takes a reason for which commits have stopped. The first one in a gap counts. */
   void noteRecovery(String reason) {
     if (recovery == null) {
-      recovery = new Cause(Evidence.RECOVERY, reason);
+      recovery = () -> new Cause(Evidence.RECOVERY, reason);
     }
   }
 
@@ -100,7 +118,7 @@ final class CommitGaps {
 
   private Cause cause(@Nullable EpochDriver driver) {
     if (recovery != null) {
-      return recovery;
+      return recovery.get();
     }
     if (clock.nanos() - lookedNanos > stallNanos() / 2) {
       return new Cause(Evidence.WAIT, "the leading coordinator %s stood still".formatted(self));
@@ -124,7 +142,23 @@ final class CommitGaps {
     }
     ToCoordinator.Activity activity = workers.status(worker).work().activity();
     String operator = activity.operator();
-    return "%s (%s)"
-        .formatted(worker, operator == null || operator.isEmpty() ? activity.step() : operator);
+    return operator == null || operator.isEmpty()
+        ? "%s (%s)%s".formatted(worker, activity.step(), heavyWork())
+        : "%s (%s)".formatted(worker, operator);
+  }
+
+  /** Names what may be behind a step that works for all relations at once. */
+  private String heavyWork() {
+    Catalog catalog = state.history().newestCatalog();
+    Stream<String> backfills =
+        catalog.builds().stream()
+            .flatMap(build -> catalog.find(build.id()).stream())
+            .map(relation -> "the backfill of \"%s\"".formatted(relation.name()));
+    Stream<String> writes =
+        RelationStatus.all(TableLock.class, state.history().latest().errors())
+            .flatMap(lock -> catalog.find(lock.view()).stream())
+            .map(relation -> "a large write to \"%s\"".formatted(relation.name()));
+    String all = Stream.concat(backfills, writes).collect(joining(" and "));
+    return all.isEmpty() ? "" : ", during " + all;
   }
 }

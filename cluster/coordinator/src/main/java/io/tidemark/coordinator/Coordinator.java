@@ -77,6 +77,7 @@ public final class Coordinator {
   private final Origins origins;
   private final WaitLog waitLog;
   private final Standstills standstills;
+  private final Absences absences;
 
   private @Nullable ReplicatedLog log;
   private @Nullable NodeRegistry register;
@@ -131,6 +132,7 @@ public final class Coordinator {
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
     standstills = new Standstills(platform);
+    absences = new Absences(platform.clock(), network.self(), () -> register().voters());
     waitLog = new WaitLog(network.self(), platform.clock());
   }
 
@@ -282,7 +284,8 @@ public final class Coordinator {
               isFormed() ? Optional.empty() : origins.any(),
               migration,
               new BackupSupervisor(platform, state, workers, register(), loop, backupPool),
-              comparers);
+              comparers,
+              absences);
       ticker.within(TICK);
     }
   }
@@ -304,6 +307,7 @@ public final class Coordinator {
         platform.clock().wallMillis(),
         announcer.servedEpoch(),
         standstills.nanos(),
+        absences.awakeNanos(),
         rollCall.status(),
         register().ping());
   }
@@ -376,6 +380,7 @@ public final class Coordinator {
           network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
+        absences.heard(from, status.awakeNanos());
         register().accept(from, status);
         rollCall.accept(from, status.rollCall());
         if (log().isCaughtUp() && log().leader().equals(Optional.of(from))) {

@@ -140,7 +140,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Optional<RestorePoint> origin,
       Migration migration,
       BackupSupervisor backups,
-      Executor comparers) {
+      Executor comparers,
+      Absences absences) {
     this.backups = backups;
     this.platform = platform;
     this.clock = platform.clock();
@@ -199,7 +200,12 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
     gaps =
         new CommitGaps(
-            platform, state, workers, register.agreedWallMillis(), log.sinceOtherLeader());
+            platform,
+            state,
+            workers,
+            register.agreedWallMillis(),
+            log.sinceOtherLeader(),
+            absences);
     incidents =
         new IncidentRecorder(clock, state, new SourceReporter(state, watch, workers), gaps, this);
     gateways.inherit(state.history());

@@ -12,6 +12,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.ClusterReport.SourceReport;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.RelationId;
+import java.util.Collection;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +42,21 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
         yield obstacle != null
             ? new SourceReport(source.name(), "unreachable", lag, obstacle)
             : new SourceReport(
-                source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source));
+                source.name(),
+                source.paused() ? "paused" : "running",
+                lag,
+                whyHeld(source, progress));
       }
     };
   }
 
-  private @Nullable String whyHeld(Relation.Source source) {
+  private @Nullable String whyHeld(Relation.Source source, @Nullable SourceProgress progress) {
     Catalog catalog = state.history().newestCatalog();
+    String inDoubt = progress == null ? "" : namesOf(progress.connector().tablesInDoubt());
+    if (!inDoubt.isEmpty()) {
+      return "it copies %s again, since DDL, a TRUNCATE or an enum's new label may have hidden changes. The copy first waits for PostgreSQL's open transactions"
+          .formatted(inDoubt);
+    }
     if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest())
         .holds(source.id())) {
       return "it waits, since a view that is behind has too much stored input";
@@ -54,10 +64,14 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
     return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
             .holds(source.id())
         ? "it waits, since a disk is nearly full and this grows fast: "
-            + workers.diskHogs().stream()
-                .flatMap(id -> catalog.find(id).stream())
-                .map(Relation::name)
-                .collect(Collectors.joining(", "))
+            + namesOf(workers.diskHogs())
         : watch.keeper(source.id()).whyHeld(source);
+  }
+
+  private String namesOf(Collection<RelationId> relations) {
+    return relations.stream()
+        .flatMap(id -> state.history().newestCatalog().find(id).stream())
+        .map(Relation::name)
+        .collect(Collectors.joining(", "));
   }
 }

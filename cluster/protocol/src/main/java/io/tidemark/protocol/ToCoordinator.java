@@ -325,6 +325,7 @@ public sealed interface ToCoordinator {
    * @param wallMillis its time of day
    * @param servedEpoch the newest that it tells gateways of, or 0
    * @param stoppedNanos as in {@link Delays}
+   * @param awakeNanos how long ago it started, or woke from a pause
    */
   record CoordinatorStatus(
       String waitingFor,
@@ -334,6 +335,7 @@ public sealed interface ToCoordinator {
       long wallMillis,
       long servedEpoch,
       long stoppedNanos,
+      long awakeNanos,
       RollCallStatus rollCall,
       Ping ping)
       implements ToCoordinator {}

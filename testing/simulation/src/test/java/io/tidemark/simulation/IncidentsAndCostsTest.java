@@ -2,11 +2,13 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,13 +143,32 @@ class IncidentsAndCostsTest {
     start(Shape.small(3));
     work(2);
     run(30);
-    cluster.node(cluster.nodesWhere("is_leader")[0]).pause();
+    int leader = cluster.nodesWhere("is_leader")[0];
+    cluster.node(leader).pause();
     run(15);
 
     assertThat(incidents("kind = 'stall' AND ended_at - started_at > '1 s'"))
         .first()
         .asString()
-        .contains("no coordinator led");
+        .contains("no coordinator led in the absence of n%d, until".formatted(leader));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageNamesTheCoordinatorsThatWereAway(boolean killed) {
+    start(Shape.small(3));
+    work(2);
+    int[] followers = cluster.nodesWhere("NOT is_leader ORDER BY name");
+    List<SimulatedNode> away = IntStream.of(followers).mapToObj(cluster::node).toList();
+    away.forEach(killed ? SimulatedNode::kill : SimulatedNode::pause);
+    work(10);
+    away.forEach(killed ? SimulatedNode::start : SimulatedNode::resume);
+    work(10);
+
+    assertThat(incidents("kind = 'stall' AND ended_at - started_at > '5 s'"))
+        .singleElement()
+        .asString()
+        .contains("in the absence of n%d, n%d, until".formatted(followers[0], followers[1]));
   }
 
   @Test

@@ -33,6 +33,7 @@ const OVERVIEW = `
 const OUTPUTS = `
   SELECT name, state, sent_epoch, round(extract(epoch FROM age), 2) AS age_seconds, backlog_bytes, error FROM tidemark.sinks;
   SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups`;
+const TWO_COPIES = `SELECT value FROM tidemark.decisions WHERE name = 'shards_with_two_copies'`;
 const LAST_DAY = `
   SELECT extract(epoch FROM now()), count(*) FROM tidemark.freshness;
   SELECT floor(extract(epoch FROM started_at) / ${PERIOD_SECONDS}) * ${PERIOD_SECONDS} AS time,
@@ -149,7 +150,7 @@ function troublesOf(nodes, sources, sinks, backups, relations, failures) {
   const stale = relations.filter(({kind, staleness}) => kind === 'materialized view' && staleness > STALE_SECONDS)
     .map(view => view.name);
   return [
-    ...nodes.filter(({state}) => state !== 'up').map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
+    ...nodes.filter(({state, detail}) => state !== 'up' || detail !== null).map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
     ...Object.entries({Source: sources, Sink: sinks, Backup: backups}).flatMap(([kind, all]) =>
       all.filter(isHeldUp).map(({name, state, error}) => `${kind} ${name} is ${state}${error === null ? '' : `: ${error}`}`)),
     ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
@@ -214,6 +215,11 @@ function showCosts({results, error}) {
   }
 }
 
+function noteCopies({results}) {
+  const shards = objects(results?.[0])[0]?.value;
+  session.copies = shards > 0 ? `${shards} shards commit on only two copies.` : null;
+}
+
 /** Renews one part of the page until the session ends. A grant that it lacks hides no other part. */
 async function follow(mine, sql, show) {
   while (session === mine) {
@@ -243,7 +249,7 @@ function showState() {
   byId('dashboard').classList.toggle('outdated', outdated);
   showTroubles(outdated
     ? [`These figures are stale: they are ${Math.round(age / 1000)} s old. ${session.error ?? 'This node does not answer.'}`]
-    : [session.error ?? [], session.troubles].flat());
+    : [session.error ?? [], session.troubles, session.copies ?? []].flat());
 }
 
 /** Swaps a field for a new one. Setting its value would leave what was typed to undo and redo. */
@@ -298,6 +304,7 @@ async function logIn(user, password) {
       if (!mine.accepted) {
         follow(mine, LAST_DAY, showLastDay);
         follow(mine, COSTS, showCosts);
+        follow(mine, TWO_COPIES, noteCopies);
       }
       mine.accepted = true;
       showLogin(false);

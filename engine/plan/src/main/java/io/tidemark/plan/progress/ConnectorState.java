@@ -5,6 +5,7 @@ import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.types.RelationId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,11 @@ public sealed interface ConnectorState permits ConnectorState.OffsetsOnly, SlotS
   /** Returns whether one of the stream's tables has been copied, and is level with the others. */
   default boolean hasRowsOf(RelationId table) {
     return false;
+  }
+
+  /** Returns the tables that are being copied again, since their changes may have been hidden. */
+  default List<RelationId> tablesInDoubt() {
+    return List.of();
   }
 
   /** Returns why a new table cannot be copied, or null. */

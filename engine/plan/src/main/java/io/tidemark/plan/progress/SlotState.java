@@ -3,6 +3,8 @@ package io.tidemark.plan.progress;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +85,15 @@ public record SlotState(
 
   @Override
   public boolean isHalfApplied() {
-    return isTorn
-        || open != null
-        || lsn < exactFrom
-        || tables.values().stream().anyMatch(CopiedTable::isInDoubt);
+    return isTorn || open != null || lsn < exactFrom || !tablesInDoubt().isEmpty();
+  }
+
+  @Override
+  public List<RelationId> tablesInDoubt() {
+    return tables.entrySet().stream()
+        .filter(table -> table.getValue().isInDoubt())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Override

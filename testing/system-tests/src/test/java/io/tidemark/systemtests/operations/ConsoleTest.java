@@ -357,6 +357,36 @@ class ConsoleTest {
   }
 
   @Test
+  void noScriptIsParsedWithoutALogin() {
+    String login = "tidemark:" + cluster.password();
+
+    assertThat(post("/only-reads", "COMMIT", "-H", "Authorization:")).contains("send a user");
+    assertThat(post("/only-reads", "COMMIT", "-u", "tidemark:guess"))
+        .contains("28P01")
+        .doesNotContain("BEGIN", "onlyReads");
+    assertThat(post("/only-reads", "SELECT 1 / 0", "-u", login))
+        .contains("\"onlyReads\":true")
+        .doesNotContain("error", "results");
+    assertThat(post("/only-reads", "DROP SOURCE orders CASCADE", "-u", login))
+        .contains("\"onlyReads\":false")
+        .doesNotContain("error", "results");
+  }
+
+  @Test
+  void aNodeThatIsDownIsListedWithTheShardsThatLackItsCopy() throws InterruptedException {
+    open("reader", "pässword");
+    cluster.nodes().pause(2);
+    try {
+      page.awaitText("trouble", "Node node3 is down");
+      page.awaitText("trouble", "shards commit on only two copies");
+    } finally {
+      cluster.nodes().resume(2);
+    }
+    awaitAllReady();
+    eventually().until(() -> !page.element("trouble").getText().contains("two copies"));
+  }
+
+  @Test
   void aViewWithFailingRowsIsListedAsTrouble() throws Exception {
     administer(
         "CREATE TABLE lots (units INTEGER)",
@@ -408,6 +438,7 @@ class ConsoleTest {
       administer("SELECT wait_for_offset('garbled', 0, 1)", "ALTER SOURCE garbled PAUSE");
 
       page.awaitText("trouble", "Source garbled is paused");
+      page.awaitText("trouble", "Sink garbled_out is paused");
       assertThat(boxOf("garbled")).startsWith("source, paused");
       assertThat(page.texts("#graph .stale title")).contains("garbled_out");
       eventually()

@@ -76,6 +76,24 @@ class PostgresChangesTest extends PostgresFixture {
   }
 
   @Test
+  void theSourceSaysWhichTableItCopiesAgain() throws SQLException {
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int)",
+        "DROP PUBLICATION \"For us\"; CREATE PUBLICATION \"For us\" FOR ALL TABLES");
+    rig.follow();
+    rig.run("CREATE TABLE t FROM SOURCE shop (REFERENCE t)");
+    String error = "SELECT error FROM tidemark.sources WHERE name = 'shop' AND error IS NOT NULL";
+    try (Connection open = rig.connectUpstream()) {
+      PostgresRig.run(open, "BEGIN", "INSERT INTO u VALUES (1)");
+      rig.upstream(
+          "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED");
+      eventually().until(() -> rig.rows(error).toString().contains("it copies t again"));
+    }
+    rig.assertSame("TABLE t");
+    eventually().until(() -> rig.rows(error).isEmpty());
+  }
+
+  @Test
   void copiesThatWaitForATransactionLeaveNoSlotsOnceTheyAreCancelled() throws SQLException {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY); ALTER PUBLICATION \"For us\" ADD TABLE t");
     rig.follow();
