@@ -216,7 +216,8 @@ final class DefinitionChanges {
             snapshot ->
                 ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
                     ? planAside(ddl, cautious, snapshot, cancel)
-                        .thenComposeAsync(planned -> commands.define(planned, author, held, cancel), loop)
+                        .thenComposeAsync(
+                            planned -> commands.define(planned, author, held, cancel), loop)
                     : commands.define(plan(ddl, cautious, snapshot), author, held, cancel),
             loop)
         .thenCompose(version ->

@@ -14,7 +14,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a transaction's DDL, and has the cluster commit it together with the writes. */
-record DdlCommit(Services services, Actor author, List<AdvisoryLock> locks, CompletableFuture<?> cancel) {
+record DdlCommit(
+    Services services, Actor author, List<AdvisoryLock> locks, CompletableFuture<?> cancel) {
   /** Applies a statement that is a transaction of its own. */
   CompletableFuture<?> apply(Statement.Ddl ddl) {
     Catalog catalog = services.cluster().newest().catalog();
