@@ -36,9 +36,6 @@ final class ListRevision {
   /** Those for which a new file has been refused. Putting them back must not let that in. */
   private final BitSet rivalled = new BitSet();
 
-  /** Those that seem only to have moved, and wait for the user's word on their copy. */
-  private final BitSet copied = new BitSet();
-
   /** The first cause for each bound of the views' ids. */
   private final SortedMap<Integer, String> doubts = new TreeMap<>();
 
@@ -69,7 +66,8 @@ final class ListRevision {
   }
 
   void replace(int index, FoundFile same) {
-    files.set(index, same.withTurns(files.get(index).groupTurns()));
+    FoundFile known = files.get(index);
+    files.set(index, same.withTurns(known.groupTurns()).with(known.fate()));
     missing.clear(index);
   }
 
@@ -135,7 +133,6 @@ final class ListRevision {
   private boolean isCopy(FoundFile file, List<Integer> alike) {
     for (int i : alike) {
       if (!files.get(i).isVoid() && files.get(i).mayShareRowWith(file)) {
-        copied.set(i);
         return refuse(
             "%s may be a copy of %s; if it is, delete it or name it in the option skip_files, and if its rows are to count too, name it in distinct_files",
             file, i);
@@ -180,7 +177,7 @@ final class ListRevision {
     FoundFile file = files.get(index);
     if (file.fate() == Fate.GONE && !missing.get(index) && !rivalled.get(index)) {
       files.set(index, file.with(Fate.PRESENT));
-    } else if (file.fate() == Fate.PRESENT && missing.get(index) && !copied.get(index)) {
+    } else if (file.fate() == Fate.PRESENT && missing.get(index)) {
       files.set(index, file.with(Fate.GONE));
       if (countersBefore > 0 && !doubts.containsKey(countersBefore) && mayLiveOn(index)) {
         doubtRewritten(index);

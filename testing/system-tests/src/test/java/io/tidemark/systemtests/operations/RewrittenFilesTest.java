@@ -51,6 +51,8 @@ class RewrittenFilesTest {
     await(sql, "TABLE deleted_totals", totalsOf(300));
     Files.move(first, folder.resolve("old/0.parquet"));
     assertRefused("deleted", "merged.parquet may have rows of");
+    Files.move(folder.resolve("old/0.parquet"), folder.resolve("restored.parquet"));
+    assertRefused("deleted", "merged.parquet may have rows of");
 
     run(sql, "ALTER SOURCE deleted SET (skip_files = 'merged.parquet')");
     assertBothCount("deleted", 300);
