@@ -2,7 +2,7 @@
 
 **Problem.** [Many machines](runs/many-machines.md) and [sixteen nodes](runs/sixteen-nodes.md) did worse than before in four ways. Healthy workers were left out for slow links. A hot shard overran a heap. Sixteen nodes took 19 to 33 s to become fresh, not 12. And 64 workers took a backlog at two thirds of 0.5.0's rate.
 
-**All figures here are from the simulation or a model, in single runs. Nothing was run again on many machines.**
+**The figures here are from the simulation or a model, in single runs. Nothing was run again on many machines.**
 
 ## Links that were only loaded
 
@@ -42,7 +42,7 @@ A source that ends on one cut with the heaviest now does not count.
 | The worst lag, s | 5.8 | 2.8 | 2.6 |
 | Three workers at half load whose readers stall for 2 s: seconds to catch up (`SteeringTest`) | 17 | | 4 |
 
-The middle column also moved partitions at once, and paced from a lag of 1 s. The main job's sources differ by less than the factor of ten, but a backlog counts towards it, so one that is late alone for one epoch can start those 10 s. **That this happened in the real runs is a guess.**
+The middle column also moved partitions at once, and paced from a lag of 1 s. The main job's sources differ by less than the factor of ten, but a backlog counts towards it, so one that is late alone for one epoch can start those 10 s. **That this happened in the real runs is a guess.** In two cold starts of the main job on three nodes that shared four CPUs with Kafka, all sources were late together and it did not happen.
 
 ## Slow readers
 
