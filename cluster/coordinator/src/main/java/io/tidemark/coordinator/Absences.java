@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows since when each coordinator has run without a break, so that a new leader can say who was
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
  */
 final class Absences {
   private static final long SILENCE_NANOS = WorkerHeartbeats.SILENCE.toNanos();
-  private static final long HEARD_WITHIN_NANOS = SILENCE_NANOS / 2;
+  private static final long CONNECTED_WITHIN_NANOS = 5 * SILENCE_NANOS;
 
   private record Run(long sinceNanos, long heardNanos) {}
 
@@ -44,18 +45,30 @@ final class Absences {
 
   /** Returns false while this process has run too briefly to have heard from all the others. */
   boolean isInformed() {
-    return clock.nanos() - own.sinceNanos > HEARD_WITHIN_NANOS;
+    return clock.nanos() - own.sinceNanos > CONNECTED_WITHIN_NANOS
+        || coordinators.get().stream().allMatch(node -> wasHeardSince(own.sinceNanos, node));
   }
 
-  /** Returns those that are silent, or have started or woken since a time on this node's clock. */
+  /**
+   * Returns those that fell silent at a time on this node's clock, or have started or woken since.
+   */
   List<NodeId> since(long nanos) {
     return coordinators.get().stream()
         .filter(node -> {
-          Run run = node.equals(self) ? own : others.get(node);
-          boolean isSilent = run == null || clock.nanos() - run.heardNanos > HEARD_WITHIN_NANOS;
-          return (isSilent && isInformed()) || (run != null && run.sinceNanos - nanos > 0);
+          Run run = runOf(node);
+          return (run != null && run.sinceNanos - nanos > 0)
+              || (isInformed() && !wasHeardSince(nanos + SILENCE_NANOS / 2, node));
         })
         .sorted()
         .toList();
+  }
+
+  private boolean wasHeardSince(long nanos, NodeId node) {
+    Run run = runOf(node);
+    return run != null && run.heardNanos - nanos >= 0;
+  }
+
+  private @Nullable Run runOf(NodeId node) {
+    return node.equals(self) ? own : others.get(node);
   }
 }
