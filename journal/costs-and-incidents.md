@@ -44,3 +44,9 @@ field in every page of a scan, and were left out.
 
 A source's rejections are counted for ever, so one bad event marks it for good. Marking only a count that rises was rejected:
 a page that is opened after a topic's last event was rejected would look healthy.
+
+## Who was away
+
+A stall after an election named only the new leader. That one may have just restarted, and then cannot tell who ran meanwhile. So each coordinator's heartbeat says how long it has been awake, and the incident names those that started or woke during the stall, or were silent from its start on.
+
+Two versions named a node that had run throughout. In the simulation, a leader was elected 50 ms after its start, before any heartbeat. Waiting half a second was still too little on busy processors. Silence now counts only once the leader has heard from all, or has run for 5 s. A cut that has healed names nobody.
