@@ -49,3 +49,29 @@ These ran 201836bd6 on 32 AMD EPYC CPUs that ran nothing else, and all answers w
 Both goals are missed: the archive is to be as fast as Kafka, and files twice as fast. Twice the workers gave 1.2 to 1.4 times the rate, but the runs may be too short to tell.
 
 In three pairs of 50 s, archiving added 20% to the main job's CPU time, and its queries' p99 rose from 7.2-10.6 ms to 10.7-14.3. That is too short to show that the archive keeps up.
+
+## Longer backfills
+
+A profile of 12 million rows showed why short runs mislead. Each backfill spends its first 0.5 to 0.8 s nearly idle, while its budget grows from 2,000 rows a lane, eightfold at a time. That was two fifths of a backfill from files, which took only a third of Kafka's CPU time. The slow start guards against costly views, and was left alone.
+
+Two costs were cut. Old and new code ran at once on the same CPU, three times, and each figure is a thread's best round.
+
+| Change | ns a row before | After |
+| --- | --- | --- |
+| The archive's deltas are decoded a page at a time, without the library | 58, 64, 68 | 57, 53, 54 |
+| A dictionary's words are checked as text once, and not in each row | 27, 28, 26 | 24, 25, 22 |
+| The same in a first read, which checks a second column of text | 33, 36, 31 | 28, 26, 24 |
+
+Each is about 2% of a backfill, which no whole run below could show.
+
+These ran `bin/tidemark bench archive` with both changes, on three CPUs of a machine with a load of 65 to 120. They are all rounds but the first, which warms up. All answers were right, and the live table was never over 0.3 s old.
+
+| Options | Kafka, s | Archive | Files | New files |
+| --- | --- | --- | --- | --- |
+| `--events 150000000 --nodes 1`, 45 million rows | 7.56, 8.80, 7.52 | 7.86, 7.01, 6.17 | 4.10, 2.88, 2.45 | 4.28, 2.91, 2.79 |
+| `--events 60000000 --nodes 1 --engine-cores 1`, 18 million | 10.00, 9.57 | 9.46, 9.61 | 3.62, 3.62 | 3.81, 3.79 |
+| `--events 60000000 --nodes 2 --engine-cores 2` | 5.44, 4.12 | 4.98, 5.26 | 2.18, 2.24 | 1.98, 2.49 |
+
+The archive took 0.80 to 1.28 of Kafka's time, and 0.95 in the median. Files were 1.8 to 3.1 times as fast, and 2.6 in the median. So both goals hold in the median, and not in each round. In the first row the broker shared the CPUs, which counts against Kafka. Twice the nodes and CPUs gave Kafka 2.0 times the rate, the archive 1.9 and files 1.6, but those runs were not made in turn. An earlier run of the second row was cut off before its check, and its one warm round took 8.14, 6.94, 2.88 and 3.97 s.
+
+**Nothing here shows more than two workers, or a quiet machine.** That takes `--events 1000000000` with `--nodes 3 --engine-cores 12`, and then `--nodes 6 --engine-cores 24`. One suspect there: each poll of a replay takes all partitions' positions several times, under the lock of `SourceReading`. That was 2% of the CPU time on three CPUs.
