@@ -142,6 +142,21 @@ class GrayFailuresTest {
     assertNobodyIsLeftOutFor(15);
   }
 
+  @Test
+  void disksThatStallInTurnNameNobodyUntilOneHangs() {
+    start(Shape.small(3));
+    stallDisks(ofMillis(1500), 0, 1, 2);
+    assertNobodyIsLeftOutFor(4);
+    for (int turn = 0; turn < 9; turn++) {
+      stallDisks(ofMillis(1500), turn % 3);
+      assertNobodyIsLeftOutFor(4);
+    }
+
+    stallDisks(ofSeconds(10), 2);
+    nodes.simulation.runFor(ofSeconds(4));
+    assertThat(nodes.nodesWhere(LEFT_OUT)).containsExactly(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void aPauseNowAndThenNamesNobody(int node) {
@@ -303,6 +318,10 @@ class GrayFailuresTest {
           node.resume();
           stopAtRandom(node);
         });
+  }
+
+  private void stallDisks(Duration length, int... victims) {
+    IntStream.of(victims).forEach(victim -> nodes.node(victim).occupyLoop("store-log", length));
   }
 
   private void loseDisks(int... victims) {

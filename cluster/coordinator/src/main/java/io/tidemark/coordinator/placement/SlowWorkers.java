@@ -54,6 +54,7 @@ public final class SlowWorkers {
   /** The leader's own, which carry the barriers and the reports. */
   private final LinkProbes links;
 
+  private final DiskStalls disks;
   private long lateNanos;
 
   /** What speaks against one worker. */
@@ -104,6 +105,7 @@ public final class SlowWorkers {
     links = new LinkProbes(platform, Channel.WORKER, ToWorker.Ping::new);
     this.workers = workers;
     this.trust = trust;
+    disks = new DiskStalls(clock);
     lateNanos = clock.nanos();
   }
 
@@ -160,6 +162,7 @@ public final class SlowWorkers {
       reports.put(
           network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), own.loadNanos(), all));
     }
+    disks.note(reports);
     while (leaveOutWorst(reports, replicas)) {
       // Its links then count against it alone.
     }
@@ -199,12 +202,21 @@ public final class SlowWorkers {
       return false;
     }
     relied.remove(worst.node);
-    if (!standsOut(worst.nanos() / doubt(worst.node), usualNanos(relied))
-        || !canSpare(worst.node)) {
+    long usualNanos = Math.max(usualNanos(relied), usualStallNanos(worst, relied.keySet()));
+    if (!standsOut(worst.nanos() / doubt(worst.node), usualNanos) || !canSpare(worst.node)) {
       return false;
     }
     trust.withdraw(worst.node, worst.cause());
     return true;
+  }
+
+  /** A disk must also stand out against the others' last stalls, unless it does nothing at all. */
+  private long usualStallNanos(Charge charge, Set<NodeId> others) {
+    return charge.cause().equals(Cause.DISK)
+            && charge.own.syncNanos() < HeldTime.WINDOW_NANOS
+            && !others.isEmpty()
+        ? upperMedian(others.stream().map(disks::worstNanos).toList())
+        : 0;
   }
 
   /** Code that is cold, and processors that all share, delay one worker after another. */
