@@ -87,9 +87,8 @@ public record Allocation(
     // An epoch that is full takes in nothing more, so keeping it open would lower the rate.
     double filling =
         Math.min(Math.min(AIM_NANOS, events * now.events().nanosPerRow()), times.fullNanos());
-    double length =
-        Math.max(
-            (double) timings.epoch().toNanos(), Math.max(unqueued, Math.min(affordable, filling)));
+    double usual = Math.max((double) timings.epoch().toNanos(), Math.min(thrifty(times), filling));
+    double length = Math.max(usual, Math.max(unqueued, Math.min(affordable, filling)));
 
     double least = times.workNanos() / PARTS;
     Map<RelationId, Double> shares =
@@ -121,12 +120,21 @@ public record Allocation(
         Duration.ofNanos((long) length),
         // A queue drains by itself if epochs are mostly quick. Otherwise it would only add its
         // wait.
-        times.workNanos() < timings.epoch().toNanos() || (isFarBehind && !now.hasBystanders()),
+        times.workNanos() < usual || (isFarBehind && !now.hasBystanders()),
         !now.hasBystanders(),
         rows,
         outpacing,
         now.isCatchingUp() ? 0 : shards,
         now.isCatchingUp());
+  }
+
+  /**
+   * Lanes that spend over a part of their time on events get longer epochs, in which a busy key is
+   * written once for more of them. Beyond the limit, their bursts would delay queries. See
+   * journal/epoch-length.md.
+   */
+  private static double thrifty(Times times) {
+    return Math.min(PARTS * times.eventsNanos(), (double) Timings.DIRECT.longestEpoch().toNanos());
   }
 
   /** Rows as cheap as those of Parquet files would leave a lane idle under the usual ceiling. */

@@ -162,6 +162,23 @@ class EpochSizeTest {
         worker.seal(ModelWorker.PLAIN, effort, Map.of(), busyMillis * MILLI, waitMillis * MILLI);
   }
 
+  @Test
+  void onlyBusyLanesWithRoomGetLongerEpochs() {
+    assertThat(lengthAfterFreshEpochs(15, 0.1)).hasMillis(80);
+    assertThat(lengthAfterFreshEpochs(35, 0.1)).hasMillis(140);
+    assertThat(lengthAfterFreshEpochs(70, 0.1)).hasMillis(200);
+    assertThat(lengthAfterFreshEpochs(70, 1)).as("a full one takes in no more").hasMillis(80);
+    assertThat(lengthAfterFreshEpochs(15, 0.1)).hasMillis(80);
+  }
+
+  private Duration lengthAfterFreshEpochs(long busyMillis, double shareOfRoom) {
+    for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
+      ReadingEffort effort = new ReadingEffort(1, 1000 * (int) busyMillis, 0, shareOfRoom);
+      var _ = worker.seal(ModelWorker.PLAIN, effort, Map.of(), busyMillis * MILLI, 0);
+    }
+    return worker.allocate().length();
+  }
+
   private int eventsPerLane() {
     return worker.steering.eventsPerLane(worker.allocate(), ModelWorker.ROOMY, List.of());
   }
