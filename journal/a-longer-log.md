@@ -67,7 +67,7 @@ A throwaway driver ran the five views over a leader's and a follower's real stor
 | A follower | 159 | 132 | 117 |
 | The whole write path, as a ratio | 1 | 0.87 | 0.79 |
 
-The run on five cores agrees. In its backlog, with long epochs, the lanes took 640 ns an event against 950. But five cores would be full at 80 ms, and an epoch grows only to three quarters of a commit's time. So a cluster that is short of CPU gets long epochs only once it has fallen behind. Longer epochs for a cluster whose CPUs are nearly full are not built. They cost freshness, and whether queries would then keep their 10 ms is not known.
+The run on five cores agrees. In its backlog, with long epochs, the lanes took 640 ns an event against 950. But five cores would be full at 80 ms, and an epoch grows only to three quarters of a commit's time. So a cluster that is short of CPU gets long epochs only once it has fallen behind. Busy lanes [have since got longer epochs](epoch-length.md#longer-for-busy-lanes).
 
 ## What failed
 

@@ -78,3 +78,22 @@ The model above, which found no gain in smoothing, never had such a disk.
 - **A stride is whole cuts.** Where one fits and two do not, up to half of the share goes unused. With the short epochs that bystanders get, a simulated cluster took one cut of 200 ms every 224 ms, and fell behind with its lanes half idle.
 - **Waits do not shrink the budget of events,** which goes by the lanes' own time. A worker's room in bytes does shrink when its stages overrun the deadline by half, and that time includes its waits for the others. It was not seen to bind.
 - **`cluster up` gives each of three nodes a third of the cores as lanes.** After a kill on 16 cores only 12 lanes are left, so some cores must idle however far behind they are.
+
+## The fraud rules again
+
+`bench fraud` ran three times at the full load on 12 cores of one new machine, with [the epoch's length set by a patch](epoch-length.md#longer-for-busy-lanes). The answers were not checked. Lags are sampled every 5 s.
+
+| In their order | 80 ms, 120 s | 250 ms, 120 s | 80 ms, 30 s |
+| --- | --- | --- | --- |
+| The lag is under 2 s from second | **Never** | 20 | 20 |
+| Million events a second, from second 10 to 20 | 0.9 | 3.8 | 3.8 |
+| The worst lag from second 30, s | **30** | 0.6 | 0.3 |
+| Cores busy from second 80 | 8.9 to 11.3, in a backlog | 7.8 to 8.2 | |
+| Queries' p99 from second 60, median in each 10 s, ms | **13 to 156** | **10.0 to 15.2** | |
+
+**The lag from second 80 is the disk's.** In the first run's three windows with the disk 90% busy, a commit took 540 to 790 ms instead of 320, while the stages took as long as ever, and the rate fell from 3.5 to between 2.0 and 2.6 million.
+The disk then took 350 to 390 MB a second, and in other windows 500 while a quarter busy. The second run met such windows too, at 78 and 91%, and stayed fresh. Its queries still just missed their limit.
+
+**The slow start belongs to a machine's first run.** The first and the third run had the same code and length. In the first, the producer fell 1.4 s behind, the cache of classes was being made, and the log's thread took 0.8 cores for 290 MB a second, and 0.5 for 500 later.
+That fits memory which the virtual machine touches for the first time, but is not proven. The first run was the slowest to start in [both series](a-longer-log.md) of the main job too.
+Three earlier pairs on a disturbed host were fresh after 18 s, 27 s and never, against 13 s, 25 s and not within 50 s at c356c4b11. So no regression is shown. The warm-up has no window functions, as-of join or sketches, and adding them was not tried.

@@ -3,10 +3,42 @@
 **Problem.** A longer epoch writes a key that changes often only once, and spreads its barriers and fsyncs over more events. A shorter one
 shows events sooner. The main job should keep its freshness p99 within 200 ms, on as little CPU as it can.
 
-**Today** the length follows from [measured prices](steering-by-prices.md). It is at least 80 ms, [more in larger clusters](shorter-routes.md), and up to 5 s [at rest](idle-epochs.md). At the full load, [55 and 160 ms](main-job-cpu.md#at-the-full-load) both
-gave a worse p99 than the better of two runs at 80 ms, and neither took less CPU. Those runs also missed the goal of 200 ms.
+**Today** the length follows from [measured prices](steering-by-prices.md). It is at least 80 ms, [more in larger clusters](shorter-routes.md), and up to 5 s [at rest](idle-epochs.md). Busy lanes get up to 200 ms,
+so at the full load **the goal of 200 ms is given up** for an eighth of the CPU time. It had been missed at 80 ms too, and the workload's limit is 2 s.
 
-## How it was measured
+## Longer for busy lanes
+
+An epoch lasts four times as long as its events take the busiest lane, from 80 to 200 ms, and never longer than it takes to fill. So lanes that are under a quarter busy keep 80 ms, and writes and DDL end an epoch at once, as before.
+
+A throwaway patch set the length in 543a0068e, on 32 AMD EPYC CPUs that ran nothing else. **The rule itself was not timed, and these runs ended before their answers were checked.** The main job had its full load on 8 cores,
+and the length changed every 10 s, three times round in the order 80, 140, 320, 200. The compiler was still settling, so it is left out of the ratio.
+
+| Epoch, ms | 80 | 140 | **200** | 320 |
+| --- | --- | --- | --- | --- |
+| Cores busy | 5.27 | 4.72 | 4.50 | 4.33 |
+| Of that lanes, and the optimising compiler | 2.39, 0.17 | 2.15, 0.09 | 2.05, 0.06 | 1.94, 0.04 |
+| Ratio | 1 | 0.91 | **0.87** | 0.84 |
+| Queries' p99 in 5 s: median and worst, ms | 5.9, 8.8 | 6.5, 7.2 | 6.6, 8.1 | 8.2, **12.0** |
+| The worst of six samples of the lag, ms | 164 | 262 | 294 | 480 |
+| From barrier to commit, ms | 48 | 61 | 82 | 118 |
+| The busiest lane's time for events, ms | 33 | 47 | 67 | 91 |
+| Written, MB/s | 177 | 163 | 158 | 153 |
+
+In a second run, one client inserted a row about twice a second, which ends those epochs early. The job took 5.10 cores at 200 ms against 5.67, and an insert took 70 ms against 67 at the median, and 194 against 161 at worst.
+A rollback now repeats up to 120 ms more of events. Failovers and the light load were not timed.
+
+| Option | Verdict |
+| --- | --- |
+| Always 200 ms | A light load would lose freshness for next to nothing. |
+| A limit of 320 ms | 3% more, but the lanes' longer bursts took queries past their 10 ms. |
+| A multiple of the commit's time | Not built. Waits for a far node would count, and longer epochs do not lower those. |
+| The lanes' busy share of a second | Not built. It has no feedback, but needs a further measurement. With the chosen rule a longer epoch has more events, so loads near the threshold drift between the bounds. |
+
+**Five cores are still too few.** With 200 ms the cold start left a lag of 12 s. They then took 3.1 million events a second, were 4.6 s behind after a minute, and queries had a p99 of 24 to 55 ms.
+
+The disks levelled off at 11 GiB in the first run, and memory was 14 GiB after 150 s.
+
+## How it was first measured
 One run of the main job at full size on 8 cores, shortly before 8a5088d. A throwaway patch changed the length every 10
 seconds, so that each window holds one audit and all lengths meet the same tables. It also logged when each step of an
 epoch ended. Each length had two windows, but 150 ms only one. The compiler was still at work in the first two windows,

@@ -58,3 +58,11 @@ In the simulation, where work takes no time, `GrayFailuresTest` holds every such
 A weight was cut by the ratio of how busy the lanes were, which shows a move only seconds later, and rose whenever its worker was below the median.
 It now goes by the remembered weight at which the worker is as busy as the median. In a model of six workers in lockstep at 70% load, one at half speed
 swung between 35 and 86, and ingest was behind for 28 to 31 s of 80. It now stays at 50 to 53, and ingest is behind for 5 s.
+
+## Disks that stall in turn
+
+On [the peak day](bytes-and-idle-lanes.md#at-the-full-load), each of three nodes was left out for the one disk that they shared. The rule compared disks only over the last 2.5 s. While one fsync hangs, the others have nothing to sync, so a single one of 1.1 s stood out.
+Each return then brought transfers onto the same disk. This comes from reading and the simulation, since that day's logs are gone.
+
+A disk must now also stand out against the others' worst of the last 15 to 30 s (`DiskStalls`), unless it has been overdue for the whole 2.5 s. The first to stall can still be named, and a new leader remembers nothing.
+Exempting nodes that share a device was not built: a volume's limit or a file system can stall one of them alone.

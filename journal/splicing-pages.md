@@ -51,4 +51,10 @@ The store takes the size of its log for that of a spilled replica's next checkpo
 
 Deleting a fifth of an indexed table on a full disk of 60 MiB adds 3.8 to 4.2 MB of segments before any are freed, and the reserve is 4 MiB. Release 0.5.0 added 3.8 MB in its one run and passed. Of two runs with sorted runs, one passed and one stuck.
 
-Handing a short disk's deletions straight down to their pages, with splices, made it worse: in three runs the first `DELETE` failed. Replicas on such a disk are spilled, and their first change to a page is logged whole. That trial was five lines, and was not committed. What is left to try is to sift a file for less than an eighth of old versions while the reserve is in use.
+Handing a short disk's deletions straight down to their pages, with splices, made it worse: in three runs the first `DELETE` failed. Replicas on such a disk are spilled, and their first change to a page is logged whole. That trial was five lines, and was not committed.
+
+The commit "Merge an index's deletions on a short disk, however few" dropped the sixteenth there. A simulated node of 60 MiB then got through the deletions, but three of five sizes still stuck, as did all three real runs. It was taken out again.
+
+Those runs showed that **sifting would not help**: old versions were under 1 MB. The log held 3.3, 4.7 and 7.9 MB, and 4.0, 5.4 and 3.4 were free, while the file `reserve` was still there. No file of the log goes before all replicas have had a checkpoint.
+Those are reckoned at 1.25 times the log, so by reading `canTrimAll` says no, and none is tried. In the third run one `DELETE` had logged 5 MB, probably for nodes that became overdue together.
+What is left to try is to let a round that frees the log use the file `reserve`, and to count a write's overdue merges when it is admitted.

@@ -96,3 +96,11 @@ The short day above ran with `--rate 800000 --keys 6400000 --connections 2560 --
 
 No answer was wrong. The whole run of 3e4c1e3a checked 70,566,724 rows, both topics and the restore. Neither build kept its freshness, so **500,000 is the highest rate tried that holds.**
 Apart from the disturbed first run, the fixes' p90 of freshness is at least twice the release's. Their runs also waited longer for the host, and the cause was not traced.
+
+## A small day on starved CPUs
+
+543a0068e ran `--rate 10000 --seconds 120 --warmup 30 --keys 100000 --connections 48 --memory 1500m` on three CPUs, which it shared with Kafka, the load and other programs. All phases ended, and **all answers were right:**
+874,776 rows, 19,784 answers, the fraud views, both topics and the restore. It was never fresh. It lacked a copy in 7 of 525 looks without a fault, so it is no measurement.
+
+Its rolling restart took 123 s. The benchmark fails a phase that is not over 180 s after the load, and a restart waits before each node until all are `up`. In the shortened days at full size, nodes were catching up or
+[left out in turn](../leaving-out.md#disks-that-stall-in-turn), which is the likely cause of their failed restarts. No such day has run since.
