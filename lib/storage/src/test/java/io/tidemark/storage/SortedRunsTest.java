@@ -235,28 +235,6 @@ class SortedRunsTest {
   }
 
   @Test
-  void aFullDiskMergesEvenAFewDeletions() {
-    leader = start("leader", 1 << 30);
-    fill(100_000);
-    settle();
-    seal();
-    long fullBytes = leader.store.usage().liveBytes();
-    hasRoom = false;
-    List<String> rows = new ArrayList<>(expected.keySet());
-    add(2000, i -> rows.get(50 * i), -1);
-    seal();
-
-    for (int turn = 0; turn < 30; turn++) {
-      writer.settle(shard().writer(), INDEX, nowMicros, new Disk(false));
-      seal();
-    }
-
-    assertThat(RunWriter.hasRuns(shard().writer(), INDEX)).isFalse();
-    assertThat(leader.store.usage().liveBytes()).isLessThan(fullBytes);
-    compareAll(shard().writer());
-  }
-
-  @Test
   void aTrickleOfSingleRowsCountsAsQuiet() {
     leader = start("leader", 1 << 30);
     fill(60_000);

@@ -76,15 +76,13 @@ public final class RunWriter {
     long patienceMicros =
         QUIET_MICROS + QUIET_MICROS_PER_ROW * Math.min(summary.rows(), Integer.MAX_VALUE);
     boolean isQuiet = Math.abs(nowMicros - summary.changedMicros()) >= patienceMicros;
-    long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
-    // Deletions need room themselves, so on a short disk no more may come until these are merged.
-    boolean frees = room.canSpare(bytes) ? summary.hasShrunk() : summary.hasLostRows();
-    Debt paid = isQuiet || frees ? Debt.RUNS : Debt.DUE;
+    Debt paid = isQuiet || summary.hasShrunk() ? Debt.RUNS : Debt.DUE;
     if (summary.debt().compareTo(paid) < 0) {
       return;
     }
+    long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
     boolean fits = room.mayTidy(bytes);
-    if (fits || (frees && room.mayFree())) {
+    if (fits || (summary.hasShrunk() && room.mayFree())) {
       Tools tools = TOOLS.get();
       try {
         new TreeUpdate(shape, state, table, tools.bench, tools.values, room)

@@ -59,10 +59,6 @@ record Summary(long lastId, long rows, long mostRows, long changedMicros, Debt d
     return mostRows - rows > mostRows / ROWS_PER_ROW_WORTH_FREEING;
   }
 
-  boolean hasLostRows() {
-    return rows < mostRows;
-  }
-
   byte[] encode() {
     ByteBuffer out = ByteBuffer.allocate(4 * Long.BYTES + 1);
     return out.putLong(lastId)
