@@ -173,7 +173,7 @@ class EpochSizeTest {
 
   private Duration lengthAfterFreshEpochs(long busyMillis, double shareOfRoom) {
     for (int epoch = 0; epoch < Price.EPOCHS; epoch++) {
-      ReadingEffort effort = new ReadingEffort(1, 1000 * (int) busyMillis, 0, shareOfRoom);
+      ReadingEffort effort = new ReadingEffort(1, 1000 * busyMillis, 0, shareOfRoom);
       var _ = worker.seal(ModelWorker.PLAIN, effort, Map.of(), busyMillis * MILLI, 0);
     }
     return worker.allocate().length();
