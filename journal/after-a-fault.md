@@ -91,6 +91,24 @@ These are milliseconds of the one thread's CPU time for each epoch, checkpoints 
 **So a short stop no longer has this cost, and a kill has it later and spread out, but still has it:** each replica is written once more. With little spare memory nothing has changed.
 Replicas that are large for their rate, as under the standard load, had waited about 10 s already, and gain little.
 
+On a real cluster, `tidemark.pins` was empty after a node's `SIGTERM`, and had 17 epochs after another's `SIGKILL`.
+
+### Under the main job
+
+    bin/tidemark bench gray flap,stutter@leader,stutter,flap@leader,kill --lasts 12 --rate 150000 --queries 300 --connections 64 --keys 200000 --engine-cores 3 --memory 1500m --shards 40 --warmup 15
+
+The nodes of 543a0068e and c113d2428 took turns, only twice each. The latter has other changes too. Five nodes shared three CPUs of a machine whose load was over 100, so this is far from the goal's load, and **the runs do not tell the two apart in freshness.**
+All answers were right, and all copies in sync outside the faults.
+
+| Failure | Freshness p99 before; after, s | Worst from the fifth second, s | Other gateways' p99, ms |
+| --- | --- | --- | --- |
+| A worker stutters | 0.8, 0.9; 0.8, 1.2 | 0.5, 0.5; 0.4, 0.5 | 10, 19; 12, 9 |
+| A worker flaps | 1.8, **4.1**; 1.8, **4.3** | 0.7, **4.3**; 0.7, **4.4** | **37, 115**; 14, 20 |
+| The leader stutters | **3.0**, 2.7; 1.5, 2.7 | **3.1**, 1.7; 0.4, **2.7** | **1,196, 961; 118, 421** |
+| The leader flaps | 1.8, 2.3; 1.6, 1.8 | 0.5, 1.4; 0.5, 0.5 | **745, 1,027; 396, 453** |
+
+After a kill the tables were fresh within 0 and 12 s of the node's start before, and 8 and 0 s after. The second run after had 8,569 refused tries of queries, and the other three had none. None came on the other gateways during a stutter or a flap, and their cause was not traced.
+
 ## A node that returns
 
 It was started 10 s after its kill, and began to load 8 s later. It was in service after 17 s, and had its first weight after 32 s. Compilers took 30 to 45% of its CPU meanwhile, and its gateway 17%.
