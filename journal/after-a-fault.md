@@ -107,7 +107,7 @@ All answers were right, and all copies in sync outside the faults.
 | The leader stutters | **3.0**, 2.7; 1.5, 2.7 | **3.1**, 1.7; 0.4, **2.7** | **1,196, 961; 118, 421** |
 | The leader flaps | 1.8, 2.3; 1.6, 1.8 | 0.5, 1.4; 0.5, 0.5 | **745, 1,027; 396, 453** |
 
-After a kill the tables were fresh within 0 and 12 s of the node's start before, and 8 and 0 s after. The second run after had 8,569 refused tries of queries, and the other three had none. None came on the other gateways during a stutter or a flap, and their cause was not traced.
+After a kill the tables were fresh within 0 and 12 s of the node's start before, and 8 and 0 s after. The second run after refused all queries for about 15 s before any fault, while its cold nodes were 24 s behind. That was not traced.
 
 ## A node that returns
 
