@@ -26,6 +26,7 @@ and the length changed every 10 s, three times round in the order 80, 140, 320, 
 
 In a second run, one client inserted a row about twice a second, which ends those epochs early. The job took 5.10 cores at 200 ms against 5.67, and an insert took 70 ms against 67 at the median, and 194 against 161 at worst.
 A rollback now repeats up to 120 ms more of events. Failovers and the light load were not timed.
+The rule itself ran on one node with 300,000 events a second, on three busy CPUs. It chose 200 ms, all answers were right, and freshness had a p50 of 210 ms and a p99 of 421.
 
 | Option | Verdict |
 | --- | --- |
