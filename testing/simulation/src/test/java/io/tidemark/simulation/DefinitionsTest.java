@@ -65,6 +65,19 @@ class DefinitionsTest {
     assertThat(names()).containsExactly("wires", "sent", "most", "sent_n_idx");
   }
 
+  /** Comparing two large versions of a view can take minutes. */
+  @Test
+  void theGatewayAnswersWhileItPlansAReplacement() {
+    List<String> before = query("SELECT * FROM most");
+    simulation.nodes().getFirst().occupyLoop("replacements", PATIENCE.multipliedBy(2));
+    CompletableFuture<Void> replace = startReplacing();
+
+    assertThat(query("SELECT * FROM most")).isEqualTo(before);
+    define("CREATE TABLE notes (id BIGINT)");
+    assertThat(query("SELECT name FROM tidemark.builds")).isEmpty();
+    assertThat(replace).isNotDone();
+  }
+
   @Test
   void aCancelledBuildLeavesEverythingAsItWas() {
     List<Relation> before = relations();
