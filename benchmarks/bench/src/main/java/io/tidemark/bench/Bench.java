@@ -19,6 +19,7 @@ import io.tidemark.bench.reading.SourcesCommand;
 import io.tidemark.bench.replace.ReplaceCommand;
 import io.tidemark.bench.sinks.SinksCommand;
 import io.tidemark.bench.upgrade.UpgradeCommand;
+import io.tidemark.bench.writes.WritesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -40,6 +41,7 @@ import picocli.CommandLine.Command;
       ReplaceCommand.class,
       LargeStateCommand.class,
       QueriesCommand.class,
+      WritesCommand.class,
       BackofficeCommand.class,
       ArchiveCommand.class,
       DashboardsCommand.class,
