@@ -18,6 +18,7 @@ import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a table in runs with a sorted map. Each character of a row stands for one byte. */
 class SortedRunsTest {
@@ -135,6 +137,23 @@ class SortedRunsTest {
       compareChanges(latest.changedSince(old.epoch(), true), history.get(old), expected);
     }
     compareAll(shard().writer());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 50})
+  void readersThatTakeTurnsOnOneThreadEachSeeTheirOwnEpoch(int epochs) {
+    leader = start("leader", 1 << 30);
+    Map<ShardReader, NavigableMap<String, Long>> readers = new LinkedHashMap<>();
+    for (int round = 0; round < epochs; round++) {
+      change(round % 4, round);
+      var _ = seal();
+      readers.put(shard().snapshot(shard().head()), new TreeMap<>(expected));
+    }
+    for (int turn = 0; turn < 4; turn++) {
+      readers.forEach(this::compare);
+      change(0, epochs + turn);
+      compare(shard().writer(), expected);
+    }
   }
 
   @Test

@@ -86,11 +86,6 @@ final class Entry {
     return length - otherLength;
   }
 
-  static boolean isBefore(byte[] data, int at, byte[] key) {
-    int row = at + HEADER_BYTES;
-    return Arrays.compareUnsigned(data, row, row + rowLength(data, at), key, 0, key.length) < 0;
-  }
-
   /** Returns the shortest start of an entry's row that comes after the row of an earlier entry. */
   static byte[] separator(byte[] data, int earlier, int at) {
     int before = earlier + HEADER_BYTES;

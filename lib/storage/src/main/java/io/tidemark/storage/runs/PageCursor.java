@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class PageCursor {
   private static final long NO_PAGE = -1;
 
+  /** Each entry's start follows from the last one's, so a seek finds only those that it passes. */
+  private static final int ENTRIES_AT_ONCE = 16;
+
   byte[] data = new byte[0];
 
   /** Where the present entry lies. */
@@ -18,7 +21,13 @@ final class PageCursor {
   final boolean isOther;
 
   private char[] starts = new char[256];
+  private int pageBytes;
+
+  /** How many entries have their starts noted, and where the next one lies. */
   private int count;
+
+  private int countedBytes;
+  private final byte[] bound = new byte[Entry.MAX_ROW_BYTES + 1 + Entry.SLACK];
   private long heldId = NO_PAGE;
   private Listing pages = Listing.EMPTY;
   private @Nullable Listing skipped;
@@ -77,25 +86,20 @@ final class PageCursor {
   void hold(BytesVector found, int row) {
     int length = found.lengths[row];
     if (data.length < length + Entry.SLACK) {
-      data = new byte[2 * length + Entry.SLACK];
+      data = new byte[length + length / 4 + Entry.SLACK];
     }
     System.arraycopy(found.data, found.starts[row], data, 0, length);
     heldId = pageId();
-    int entries = 0;
-    for (int start = 0; start < length; start += Entry.size(data, start)) {
-      if (entries == starts.length) {
-        starts = Arrays.copyOf(starts, 2 * entries);
-      }
-      starts[entries++] = (char) start;
-    }
-    count = entries;
+    pageBytes = length;
+    count = 0;
+    countedBytes = 0;
   }
 
   /** Goes to the first entry of the page that it holds, and returns whether the range has any. */
   boolean enter() {
     byte[] to = range.to();
-    int low = slot == firstSlot ? countBefore(range.from()) : 0;
-    int high = slot == lastSlot && to != null ? countBefore(to) : count;
+    int low = slot == firstSlot ? countBefore(range.from(), 0) : 0;
+    int high = slot == lastSlot && to != null ? countBefore(to, low) : noteStarts(pageBytes);
     index = step > 0 ? low - 1 : high;
     endIndex = step > 0 ? high : low - 1;
     return low < high && nextEntry();
@@ -111,16 +115,43 @@ final class PageCursor {
     return true;
   }
 
-  private int countBefore(byte[] key) {
-    int low = 0;
+  /** Notes the starts of up to so many more entries, and returns how many it then has. */
+  private int noteStarts(int more) {
+    int entries = count;
+    int start = countedBytes;
+    for (int end = entries + more; entries < end && start < pageBytes; ) {
+      if (entries == starts.length) {
+        starts = Arrays.copyOf(starts, 2 * entries);
+      }
+      starts[entries++] = (char) start;
+      start += Entry.size(data, start);
+    }
+    countedBytes = start;
+    count = entries;
+    return entries;
+  }
+
+  /** Returns how many entries come before a key, which are at least {@code low}. */
+  private int countBefore(byte[] key, int low) {
+    // No more of it can matter to a short row.
+    int length = Math.min(key.length, Entry.MAX_ROW_BYTES + 1);
+    System.arraycopy(key, 0, bound, 0, length);
+    while (countedBytes < pageBytes && (count == low || isBefore(count - 1, length))) {
+      low = count;
+      var _ = noteStarts(ENTRIES_AT_ONCE);
+    }
     for (int high = count; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Entry.isBefore(data, starts[middle], key)) {
+      if (isBefore(middle, length)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  private boolean isBefore(int entry, int boundLength) {
+    return Entry.compareWith(data, starts[entry], bound, 0, boundLength) < 0;
   }
 }

@@ -21,6 +21,7 @@ final class TreePath {
   private final List<Level> levels = new ArrayList<>();
   private final BytesVector keys = new BytesVector();
   private final BytesVector found = new BytesVector();
+  private final List<PageCursor> opened = new ArrayList<>();
   private final List<PageCursor> waiting = new ArrayList<>();
   private final boolean isOther;
   private @Nullable ShardReader reader;
@@ -151,7 +152,7 @@ final class TreePath {
    */
   void addCursors(
       KeyRange range, boolean backward, @Nullable TreePath other, List<PageCursor> out) {
-    int first = out.size();
+    opened.clear();
     for (int i = 0; i <= depth; i++) {
       Level level = levels.get(i);
       List<RunNode.Run> runs = level.node.runs();
@@ -162,20 +163,23 @@ final class TreePath {
         Listing theirs =
             other == null || other.node().height() > 1 ? null : other.node().children();
         if (level.cursors.getFirst().open(level.node.children(), theirs, range, backward)) {
-          out.add(level.cursors.getFirst());
+          opened.add(level.cursors.getFirst());
         }
       }
       for (int run = 0; run < runs.size(); run++) {
         Listing pages = runs.get(run).pages();
         PageCursor cursor = level.cursors.get(run + 1);
         if ((other == null || !other.hasRun(pages)) && cursor.open(pages, null, range, backward)) {
-          out.add(cursor);
+          opened.add(cursor);
         }
       }
     }
-    List<PageCursor> added = out.subList(first, out.size());
-    fetch(added);
-    added.removeIf(cursor -> !cursor.enter() && !turnPage(cursor));
+    fetch(opened);
+    for (PageCursor cursor : opened) {
+      if (cursor.enter() || turnPage(cursor)) {
+        out.add(cursor);
+      }
+    }
   }
 
   private boolean hasRun(Listing pages) {

@@ -1,5 +1,8 @@
 package io.tidemark.storage.runs;
 
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.primitives.Ints;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardReader.Stride;
@@ -9,10 +12,20 @@ import io.tidemark.types.BytesVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the short rows of tables in runs, by adding up their entries. It belongs to one thread. */
 final class TreeReader {
-  private final TreePath path = new TreePath(false);
+  /** A page of an index is read from each shard of a band in turn. This lets two indexes do so. */
+  private static final int KEPT_PATHS = 32;
+
+  /** Hashes of the readers and tables that came last, and a path for each that came again. */
+  private final int[] recent = new int[KEPT_PATHS];
+
+  private final @Nullable TreePath[] kept = new TreePath[KEPT_PATHS];
+  private int oldest;
+  private final TreePath firstPath = new TreePath(false);
+  private TreePath path = firstPath;
   private final TreePath otherPath = new TreePath(true);
   private final List<PageCursor> cursors = new ArrayList<>();
 
@@ -23,7 +36,7 @@ final class TreeReader {
 
   /** Appends each key's count, or NULL. Keys in order share their pages. */
   void get(ShardReader shard, TableId table, BytesVector keys, BytesVector counts) {
-    path.begin(shard, table);
+    begin(shard, table);
     try {
       for (int row = 0; row < keys.size; row++) {
         byte[] key = keys.bytes(row);
@@ -44,7 +57,7 @@ final class TreeReader {
       int limit,
       BytesVector keys,
       BytesVector counts) {
-    path.begin(shard, table);
+    begin(shard, table);
     try {
       int found = 0;
       for (KeyRange rest = range; found < limit && !isEmpty(rest); ) {
@@ -78,7 +91,7 @@ final class TreeReader {
       KeyRange range,
       int limit,
       BytesVector keys) {
-    path.begin(one, table);
+    begin(one, table);
     otherPath.begin(other, table);
     try {
       int visited = 0;
@@ -104,6 +117,25 @@ final class TreeReader {
       path.end();
       otherPath.end();
     }
+  }
+
+  /**
+   * Chooses the path that has read this table of this shard. First reads all share one, so that a
+   * round of very many shards stays in the CPU's cache. A path checks what it holds, so equal
+   * hashes only cost time.
+   */
+  private void begin(ShardReader shard, TableId table) {
+    int hash = 31 * System.identityHashCode(shard) + table.hashCode();
+    int slot = Ints.indexOf(recent, hash);
+    if (slot < 0) {
+      recent[oldest] = hash;
+      oldest = (oldest + 1) % KEPT_PATHS;
+      path = firstPath;
+    } else {
+      path = requireNonNullElseGet(kept[slot], () -> new TreePath(false));
+      kept[slot] = path;
+    }
+    path.begin(shard, table);
   }
 
   /** Takes both paths down until they would enter the same node, and returns what both cover. */
