@@ -24,7 +24,7 @@ public record TextEdit(int start, int end, String text) {
   public static String apply(Collection<TextEdit> edits, ParserRuleContext part, String source) {
     StringBuilder text = new StringBuilder();
     int done = part.getStart().getStartIndex();
-    for (TextEdit edit : edits.stream().sorted(Comparator.comparing(TextEdit::start)).toList()) {
+    for (TextEdit edit : edits.stream().sorted(Comparator.comparingInt(TextEdit::start)).toList()) {
       text.append(source, done, edit.start).append(edit.text);
       done = edit.end;
     }

@@ -31,7 +31,7 @@ public final class WrittenTimes {
       List.of(Kind.TIMESTAMPTZ, Kind.TIMESTAMP, Kind.DATE, Kind.INTERVAL);
 
   private final Zone zone;
-  private final Map<Expr, Constant> byValue = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, Constant> byValue = new IdentityHashMap<>();
 
   /** A part of the text may be bound more than once. */
   private final Map<Token, Constant> byToken = new HashMap<>();
@@ -71,7 +71,7 @@ public final class WrittenTimes {
       usesZone |= kindOf(type) == Kind.TIMESTAMPTZ && !value.equals(Exprs.nullOf(SqlType.UNKNOWN));
     } else if (TIMES.contains(kindOf(type))) {
       constant.types.add(type);
-      constant.types.sort(Comparator.comparing(each -> TIMES.indexOf(kindOf(each))));
+      constant.types.sort(Comparator.comparingInt(each -> TIMES.indexOf(kindOf(each))));
     }
   }
 
