@@ -278,6 +278,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [The promises of 0.6.0](runs/promises-of-0.6.0.md) | A check under faults, with the new features, found no wrong answer and one restore that refuses reads. The page says which promises changed, held, broke or were not checked. |
 | [The promises of 0.5.0](runs/promises-of-0.5.0.md) | That release's check under faults found no wrong answer, but missed limits of time. The page says which promises held, broke or were not checked. |
 | [The promises of 0.4.0](runs/promises-of-0.4.0.md) | Fifteen promises are new. The page says what checked each under faults, and where the manual promises less. |
+| [The reproductions of earlier bugs](runs/reproductions.md) | None gave a wrong answer or lost data after the redesigns. The page judges each that did not simply hold. |
 | [Tests on a stalling machine](tests-on-a-stalling-machine.md) | Eight tests wait for events or count CPU time, where they went by the wall clock. |
 | [Restoring the tests](runs/restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |
