@@ -1,5 +1,7 @@
 package io.tidemark.connectors.files;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.Watermark;
@@ -71,38 +73,65 @@ final class FileSurvey {
   Result look(
       FileLog log, long[] offsets, int countersBefore, boolean retries, BooleanSupplier isOver) {
     boolean isCounted = countersBefore > 0;
-    SortedMap<String, ObjectStore.Version> fresh = new TreeMap<>();
+    SortedMap<String, ObjectStore.Version> present = new TreeMap<>();
     FileFolder.Listing listing = folder.list();
     listing.files().stream()
         .filter(object -> !source.skipped().has(object.name()))
-        .forEach(object -> fresh.put(object.name(), object));
+        .forEach(object -> present.put(object.name(), object));
+    // Other contents under a listed name are a new file, so the list can have a name twice.
+    SortedMap<String, ObjectStore.Version> fresh = new TreeMap<>(present);
     BitSet unread = log.unreadAt(offsets);
     ListRevision next =
         new ListRevision(
             source.place(), source.expired(), source.distinct(), log.files, countersBefore);
     Map<Integer, ObjectStore.Version> changed = new HashMap<>();
-    Set<ObjectStore.Version> counted = new HashSet<>();
+    Set<ObjectStore.Version> awaited = new HashSet<>();
     for (int i = 0; i < log.files.size(); i++) {
       FoundFile known = log.files.get(i);
       if (known.isVoid()) {
         continue;
       }
-      ObjectStore.Version now = fresh.remove(known.name());
+      ObjectStore.Version now = present.get(known.name());
       if (source.skipped().has(known.name()) || (now == null && unread.get(i) && !isCounted)) {
         next.strike(i);
       } else if (now == null) {
         next.miss(i);
-      } else if (!now.equals(known.object())) {
+      } else if (now.equals(known.object())) {
+        fresh.remove(now.name());
+      } else {
         changed.put(i, now);
-        if (!unread.get(i)) {
-          counted.add(now);
+        if (unread.get(i)) {
+          awaited.add(now);
         }
       }
     }
+
+    Set<ObjectStore.Version> wanted = new HashSet<>(fresh.values());
+    wanted.addAll(changed.values());
+    opened.keySet().retainAll(wanted);
+    damaged.keySet().retainAll(retries ? Set.of() : wanted);
+    damaged.values().removeIf(failure -> !failure.isLoss());
+    // A view that is yet to start can fail instead, and so needs no proof.
+    openAll(Set.copyOf(changed.values()), object -> isCounted && awaited.contains(object), isOver);
+    changed.forEach((i, object) -> {
+      FoundFile known = log.files.get(i);
+      FileInspector.Finding now = opened.get(object);
+      if (unread.get(i) && now != null && now.file().hasFooterOf(known)) {
+        next.replace(i, now.file());
+        fresh.remove(object.name());
+      } else if (unread.get(i) && !isCounted) {
+        next.strike(i);
+      } else if (now != null && now.file().likeness().equals(known.likeness())) {
+        fresh.remove(object.name());
+      } else {
+        next.miss(i);
+      }
+    });
     folder.checkCount(log.files.size() + fresh.size());
 
     Set<String> listed = new HashSet<>();
     next.files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
+    listed.removeAll(fresh.keySet());
     JobMarks.Gaps gaps =
         listing.marks().gaps(name -> source.skipped().has(name) || listed.contains(name));
     List<ObjectStoreFailure> failures = new ArrayList<>();
@@ -112,29 +141,12 @@ final class FileSurvey {
         .ifPresent(failures::add);
     fresh.keySet().removeIf(name -> gaps.of(name) != null);
 
-    Set<ObjectStore.Version> wanted = new HashSet<>(fresh.values());
-    wanted.addAll(changed.values());
-    opened.keySet().retainAll(wanted);
-    // A view that is yet to start can fail instead.
-    Predicate<ObjectStore.Version> needsProof = object -> isCounted && !counted.contains(object);
-    opened.values().removeIf(each -> !each.isProven() && needsProof.test(each.file().object()));
-    damaged.keySet().retainAll(retries ? Set.of() : wanted);
-    damaged.values().removeIf(failure -> !failure.isLoss());
-    openAll(wanted, needsProof, isOver);
-    changed.forEach((i, object) -> {
-      FoundFile known = log.files.get(i);
-      FileInspector.Finding now = opened.get(object);
-      if (unread.get(i) && now != null && now.file().hasFooterOf(known)) {
-        next.replace(i, now.file());
-      } else if (unread.get(i) && !isCounted) {
-        next.strike(i);
-        fresh.put(object.name(), object);
-      } else if (now == null || !now.file().likeness().equals(known.likeness())) {
-        next.miss(i);
-      }
-    });
+    openAll(Set.copyOf(fresh.values()), _ -> isCounted, isOver);
     next.finish(fresh.values().stream().map(opened::get).filter(Objects::nonNull).toList());
-    fresh.values().stream().map(damaged::get).filter(Objects::nonNull).forEach(failures::add);
+    fresh.values().stream()
+        .filter(damaged::containsKey)
+        .findFirst()
+        .ifPresent(object -> failures.add(damageOf(object, changed.containsValue(object))));
     failures.addAll(next.refusals());
     return new Result(
         next.files.equals(log.files) ? null : new FileLog(next.files, source.partitions()).pack(),
@@ -142,10 +154,23 @@ final class FileSurvey {
         failures.isEmpty() ? null : failures.getFirst());
   }
 
+  private ObjectStoreFailure damageOf(ObjectStore.Version object, boolean hasChanged) {
+    ObjectStoreFailure failure = requireNonNull(damaged.get(object));
+    return hasChanged && failure.isLoss()
+        ? ObjectStoreFailure.loss(
+            "%s has changed: %s"
+                .formatted(source.place().urlOf(object.name()), failure.getMessage()))
+        : failure;
+  }
+
   private void openAll(
       Set<ObjectStore.Version> objects,
       Predicate<ObjectStore.Version> needsProof,
       BooleanSupplier isOver) {
+    opened.values().removeIf(each -> {
+      ObjectStore.Version object = each.file().object();
+      return !each.isProven() && objects.contains(object) && needsProof.test(object);
+    });
     Queue<ObjectStore.Version> waiting = new ConcurrentLinkedQueue<>();
     objects.stream()
         .filter(object -> !opened.containsKey(object) && !damaged.containsKey(object))

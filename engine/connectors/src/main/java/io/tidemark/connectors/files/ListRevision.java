@@ -84,12 +84,17 @@ final class ListRevision {
     List<FileInspector.Finding> fresh =
         found.stream().filter(each -> !followsMove(each.file(), alike)).toList();
     int[] left = IntStream.range(0, files.size()).filter(this::mayLiveOn).toArray();
+    ListMultimap<String, Integer> formerly = ArrayListMultimap.create();
+    missing.stream().forEach(i -> formerly.put(files.get(i).name(), i));
     int listed = files.size();
     List<FileInspector.Finding> taken = new ArrayList<>();
     for (FileInspector.Finding each : fresh) {
       FoundFile file = each.file();
       List<Integer> copies = alike.get(file.likeness());
-      if (distinct.has(file.name()) || !(isCopy(file, copies) || isRewrite(file, left))) {
+      if (distinct.has(file.name())
+          || !(isCopy(file, copies)
+              || isOverwrite(file, formerly.get(file.name()))
+              || isRewrite(file, left))) {
         doubtStruck(file, copies, left);
         copies.add(files.size());
         files.add(file);
@@ -115,7 +120,10 @@ final class ListRevision {
 
   private boolean followsMove(FoundFile file, ListMultimap<FoundFile.Likeness, Integer> alike) {
     for (int i : alike.get(file.likeness())) {
-      if (missing.get(i) && files.get(i).isSurely(file) && !distinct.has(file.name())) {
+      FoundFile known = files.get(i);
+      // A later day can have the contents of one that has expired.
+      boolean hasExpired = known.fate() == Fate.GONE && expired.has(known.name());
+      if (missing.get(i) && known.isSurely(file) && !hasExpired && !distinct.has(file.name())) {
         replace(i, file);
         return true;
       }
@@ -134,7 +142,21 @@ final class ListRevision {
     for (int i : alike) {
       if (!files.get(i).isVoid() && files.get(i).mayShareRowWith(file)) {
         return refuse(
-            "%s may be a copy of %s; if it is, delete it or name it in the option skip_files, and if its rows are to count too, name it in distinct_files",
+            missing.get(i)
+                ? "%s may be a copy of %s, which has been deleted or changed; if it is, name the old file in the option skip_files and replace the views, and if its rows are to count too, name it in distinct_files"
+                : "%s may be a copy of %s; if it is, delete it or name it in the option skip_files, and if its rows are to count too, name it in distinct_files",
+            file, i);
+      }
+    }
+    return false;
+  }
+
+  /** That files expire says nothing of one that is written again with more rows. */
+  private boolean isOverwrite(FoundFile file, List<Integer> namesakes) {
+    for (int i : namesakes) {
+      if (files.get(i).mayShareRowWith(file)) {
+        return refuse(
+            "%s has changed, and may still have rows that it had; put it back as it was, or rename it, name %s in the option skip_files and replace the views, and if all its rows are new, name it in distinct_files",
             file, i);
       }
     }

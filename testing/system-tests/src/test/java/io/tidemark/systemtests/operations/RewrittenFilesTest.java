@@ -85,10 +85,48 @@ class RewrittenFilesTest {
     Path folder = begin("overwritten");
     writeIds(folder.resolve("old/0.parquet"), 0, 200);
     Files.delete(folder.resolve("old/1.parquet"));
-    look("overwritten");
+    assertRefused("overwritten", "old/0.parquet has changed, and may still have rows");
     Files.move(folder.resolve("old/0.parquet"), folder.resolve("all.parquet"));
     assertRefused("overwritten", "all.parquet may have rows of");
     assertThat(run(sql, "TABLE overwritten_totals")).isEqualTo(totalsOf(200));
+    run(sql, "ALTER SOURCE overwritten SET (skip_files = 'old/*')");
+    rebuild("overwritten");
+    assertBothCount("overwritten", 200);
+  }
+
+  @Test
+  void otherRowsUnderAListedNameAreANewFile() throws Exception {
+    Path folder = begin("reused");
+    Path today = writeIds(folder.resolve("today.parquet"), 200, 200);
+    look("reused");
+    writeIds(today, 200, 300);
+    assertBothCount("reused", 300);
+
+    Files.move(today, folder.resolve("yesterday.parquet"));
+    writeIds(today, 300, 400);
+    assertBothCount("reused", 400);
+
+    writeIds(today, 400, 500);
+    look("reused");
+    assertThat(run(sql, "TABLE reused_totals")).isEqualTo(totalsOf(500));
+
+    run(sql, "ALTER SOURCE reused SET (expired_files = '*')");
+    writeIds(today, 400, 600);
+    assertRefused("reused", "today.parquet has changed, and may still have rows");
+    assertThat(run(sql, "TABLE reused_totals")).isEqualTo(totalsOf(500));
+  }
+
+  @Test
+  void aFileWithTheContentsOfOneThatHasExpiredIsNoMove() throws Exception {
+    Path folder = begin("recurring");
+    run(sql, "ALTER SOURCE recurring SET (expired_files = '*')");
+    Files.delete(folder.resolve("old/0.parquet"));
+    look("recurring");
+    writeIds(folder.resolve("later.parquet"), 0, 100);
+    assertRefused("recurring", "old/0.parquet, which has been deleted or changed");
+    run(sql, "ALTER SOURCE recurring SET (distinct_files = 'later.parquet')");
+    look("recurring");
+    assertThat(run(sql, "TABLE recurring_totals")).startsWith("300 ");
   }
 
   @Test
