@@ -167,10 +167,12 @@ final class FileSurvey {
       Set<ObjectStore.Version> objects,
       Predicate<ObjectStore.Version> needsProof,
       BooleanSupplier isOver) {
-    opened.values().removeIf(each -> {
-      ObjectStore.Version object = each.file().object();
-      return !each.isProven() && objects.contains(object) && needsProof.test(object);
-    });
+    opened
+        .values()
+        .removeIf(each -> {
+          ObjectStore.Version object = each.file().object();
+          return !each.isProven() && objects.contains(object) && needsProof.test(object);
+        });
     Queue<ObjectStore.Version> waiting = new ConcurrentLinkedQueue<>();
     objects.stream()
         .filter(object -> !opened.containsKey(object) && !damaged.containsKey(object))

@@ -145,7 +145,8 @@ final class ListRevision {
             missing.get(i)
                 ? "%s may be a copy of %s, which has been deleted or changed; if it is, name the old file in the option skip_files and replace the views, and if its rows are to count too, name it in distinct_files"
                 : "%s may be a copy of %s; if it is, delete it or name it in the option skip_files, and if its rows are to count too, name it in distinct_files",
-            file, i);
+            file,
+            i);
       }
     }
     return false;

@@ -34,7 +34,21 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
 /** Writes parts of a stored text so that they mean today, under some path, what they meant then. */
-public record CurrentText(Catalog catalog, List<String> path, Definition definition) {
+public record CurrentText(
+    Catalog catalog, List<String> path, Definition definition, WrittenCalls calls) {
+  /** Goes by the names of calls alone, if the text could not be bound. */
+  public CurrentText(
+      Catalog catalog,
+      List<String> path,
+      Definition definition,
+      Optional<WrittenTimes.Findings> found) {
+    this(
+        catalog,
+        path,
+        definition,
+        found.map(WrittenTimes.Findings::calls).orElseGet(WrittenCalls::new));
+  }
+
   public static String full(QualifiedName name) {
     return Identifiers.quoted(name.schema()) + "." + Identifiers.quoted(name.name());
   }
@@ -59,7 +73,8 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
           .or(() -> shadowedBuiltIn(written))
           .ifPresent(edit -> {
             edits.put(edit.start(), edit);
-            if (!(written.getParent() instanceof FunctionNameContext)) {
+            if (!(written.getParent() instanceof FunctionNameContext)
+                && !edit.text().equals(full(inputOf(written).orElseThrow().name()))) {
               aliased.add(Names.parts(written).getLast());
             }
           });
@@ -74,8 +89,16 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
                       written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
     }
     List<TextEdit> all = new ArrayList<>(edits.values());
+    names.forEach(written -> all.addAll(castsAgainstOverloads(written)));
     all.addAll(others);
     return TextEdit.apply(all, part, source);
+  }
+
+  private List<TextEdit> castsAgainstOverloads(QualifiedNameContext written) {
+    return written.getParent() instanceof FunctionNameContext
+            && catalog.functionsNamed(Names.parts(written).getLast()).count() > 1
+        ? calls.of(written).map(WrittenCalls.Callee::casts).orElse(List.of())
+        : List.of();
   }
 
   /** Returns a test for the names of the columns that a text would read if a relation had them. */
@@ -128,8 +151,10 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
 
   private Optional<Definition.Input> inputOf(QualifiedNameContext written) {
     ParserRuleContext place = written.getParent();
-    boolean calls = place instanceof FunctionNameContext;
-    if (!(calls
+    boolean isCall = place instanceof FunctionNameContext;
+    if (isCall && calls.of(written).isPresent()) {
+      return calls.of(written).map(WrittenCalls.Callee::function).flatMap(definition::input);
+    } else if (!(isCall
         || place instanceof NamedTableContext
         || place instanceof TableTermContext
         || isWindowedTable(written))) {
@@ -140,7 +165,7 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
             definition.inputs().stream()
                 .filter(input ->
                     input.name().schema().equals(name.schema())
-                        && (calls
+                        && (isCall
                             ? input.name().name().startsWith(name.name() + "(")
                             : input.name().equals(name))))
         .findFirst();
@@ -154,8 +179,8 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
       return Optional.empty();
     }
     String own = Names.parts(written).getLast();
-    boolean calls = relation instanceof Relation.SqlFunction;
-    QualifiedName now = calls ? relation.qualifiedName().sibling(own) : relation.qualifiedName();
+    boolean isCall = relation instanceof Relation.SqlFunction;
+    QualifiedName now = isCall ? relation.qualifiedName().sibling(own) : relation.qualifiedName();
     String alias =
         written.getParent() instanceof NamedTableContext table && table.alias() == null
             ? " AS " + Identifiers.quoted(own)
@@ -178,7 +203,7 @@ public record CurrentText(Catalog catalog, List<String> path, Definition definit
     boolean meansTheSame =
         Names.meanings(written, path).stream()
             .filter(name ->
-                calls
+                isCall
                     ? catalog
                         .functionsNamed(own)
                         .anyMatch(each -> each.qualifiedName().schema().equals(name.schema()))

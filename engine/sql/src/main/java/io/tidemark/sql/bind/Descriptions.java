@@ -139,7 +139,7 @@ public final class Descriptions {
         DefinitionContext create = ScriptParser.parse(sql).getFirst().definition();
         Optional<WrittenTimes.Findings> found = times.of(view);
         String query =
-            new CurrentText(catalog, path, view.definition())
+            new CurrentText(catalog, path, view.definition(), found)
                 .of(
                     create.getChild(QueryContext.class, 0),
                     sql,
@@ -212,13 +212,13 @@ public final class Descriptions {
         function -> {
           FunctionText body = FunctionText.of(function);
           // After RETURN, constants are read once. Those in a quoted body are read for each call.
+          Optional<WrittenTimes.Findings> found = times.of(function);
           List<TextEdit> constants =
-              times
-                  .of(function)
-                  .map(found -> body.quoted() == null ? found.fixed() : found.floating())
+              found
+                  .map(each -> body.quoted() == null ? each.fixed() : each.floating())
                   .orElse(List.of());
           String value =
-              new CurrentText(catalog, path, function.definition())
+              new CurrentText(catalog, path, function.definition(), found)
                   .of(body.expression(), body.source(function), constants);
           String given =
               IntStream.rangeClosed(1, body.strict() ? function.columns().size() : 0)

@@ -20,6 +20,7 @@ import io.tidemark.types.TypeNames;
 import io.tidemark.types.text.Zone;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -58,6 +59,11 @@ public final class Typing {
   public WrittenTimes watchTimes() {
     times = new WrittenTimes(inputs.zoneOfLiterals());
     return times;
+  }
+
+  /** Returns where to note the calls of the text that is being bound, if that is watched. */
+  public Optional<WrittenCalls> watchedCalls() {
+    return times == null || inputs.isInsideView() ? Optional.empty() : Optional.of(times.calls);
   }
 
   /** Returns the value of a string in the text, which is all of a term or follows a type's name. */

@@ -30,6 +30,8 @@ public final class WrittenTimes {
   private static final List<Kind> TIMES =
       List.of(Kind.TIMESTAMPTZ, Kind.TIMESTAMP, Kind.DATE, Kind.INTERVAL);
 
+  final WrittenCalls calls = new WrittenCalls();
+
   private final Zone zone;
   private final IdentityHashMap<Expr, Constant> byValue = new IdentityHashMap<>();
 
@@ -52,8 +54,10 @@ public final class WrittenTimes {
    * @param usesZone whether the text computes other values in another zone, constants apart
    * @param fixed after these edits, its constants mean in every session what they do now
    * @param floating after these, its instants are read in the zone of whoever runs it
+   * @param calls what the same binding has made of its calls
    */
-  public record Findings(boolean usesZone, List<TextEdit> fixed, List<TextEdit> floating) {}
+  public record Findings(
+      boolean usesZone, List<TextEdit> fixed, List<TextEdit> floating, WrittenCalls calls) {}
 
   WrittenTimes(Zone zone) {
     this.zone = zone;
@@ -80,7 +84,7 @@ public final class WrittenTimes {
   }
 
   public Findings findings() {
-    return new Findings(usesZone, fixed(), floating());
+    return new Findings(usesZone, fixed(), floating(), calls);
   }
 
   private List<TextEdit> fixed() {

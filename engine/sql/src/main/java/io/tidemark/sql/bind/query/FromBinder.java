@@ -176,7 +176,9 @@ final class FromBinder {
   private Bound function(TableFunctionContext call) {
     String function = call.functionName().getText().replaceFirst("^pg_catalog\\.", "");
     NameContext written = call.alias() == null ? call.name() : call.alias().name();
-    String name = written == null ? function : written.getText();
+    QualifiedNameContext full = call.functionName().qualifiedName();
+    String name =
+        written != null ? written.getText() : full == null ? function : Names.parts(full).getLast();
     List<Expr> arguments =
         queries
             .expressions(lateralScope(), Clause.plain("functions in FROM"))
@@ -220,7 +222,7 @@ final class FromBinder {
       LogicalNode row,
       String name) {
     Expr value =
-        new FunctionCalls(binding, function, arguments, call.depth())
+        new FunctionCalls(binding, call.functionName(), arguments)
             .bind(() -> builtIn(function, arguments));
     return new BoundQuery(row, List.of(new OutputColumn(name, value))).materialized(binding);
   }

@@ -87,7 +87,7 @@ final class CallBinder {
         && call.withinGroup() == null) {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
-      return new FunctionCalls(expressions.binding(), name, arguments, call.depth())
+      return new FunctionCalls(expressions.binding(), call.functionName(), arguments)
           .bindIn(expressions.binding().names().meanings(written).getFirst().schema());
     }
     checkSchema(written);
@@ -115,10 +115,8 @@ final class CallBinder {
           .grouping(expressions.bind(call.expressions()));
     }
     List<Expr> arguments = expressions.bind(call.expressions());
-    return written == null || written.label().isEmpty()
-        ? new FunctionCalls(expressions.binding(), name, arguments, call.depth())
-            .bind(() -> function(name, arguments))
-        : function(name, arguments);
+    return new FunctionCalls(expressions.binding(), call.functionName(), arguments)
+        .bind(() -> function(name, arguments));
   }
 
   private static boolean isAggregate(String name) {

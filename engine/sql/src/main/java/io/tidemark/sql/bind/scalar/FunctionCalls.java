@@ -10,6 +10,9 @@ import io.tidemark.plan.catalog.Relation.SqlFunction;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Inputs;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.syntax.StatementLimits;
@@ -24,9 +27,14 @@ import java.util.function.Supplier;
 /**
  * Chooses between users' functions and the built-in one of a name, and writes a user's out.
  *
- * @param depth how deep the call lies in its own text
+ * @param name the last part of what is written
  */
-public record FunctionCalls(Binding binding, String name, List<Expr> arguments, int depth) {
+public record FunctionCalls(
+    Binding binding, FunctionNameContext written, String name, List<Expr> arguments) {
+  public FunctionCalls(Binding binding, FunctionNameContext written, List<Expr> arguments) {
+    this(binding, written, CallBinder.nameOf(written), arguments);
+  }
+
   /** Fails for a name by which no call would reach a user's function. */
   public static void requireCallable(String name) {
     if (CallBinder.isReserved(name)) {
@@ -34,8 +42,21 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     }
   }
 
-  /** Binds a call that names no schema. */
+  /** Binds a call in the schema that it names, or else in the path. */
   public Expr bind(Supplier<Expr> builtIn) {
+    QualifiedNameContext full = written.qualifiedName();
+    if (full != null && !full.label().isEmpty()) {
+      return Names.relation(full).isInSystemSchema()
+          ? builtIn.get()
+          : bindIn(binding.names().meanings(full).getFirst().schema());
+    }
+    return bindInPath(() -> {
+      binding.typing().watchedCalls().ifPresent(calls -> calls.noteBuiltIn(written));
+      return builtIn.get();
+    });
+  }
+
+  private Expr bindInPath(Supplier<Expr> builtIn) {
     Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions(binding.inputs().path());
     if (candidates.isEmpty()) {
       return builtIn.get();
@@ -94,6 +115,11 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     List<Expr> converted =
         Streams.zip(arguments.stream(), function.types().stream(), binding.typing()::implicit)
             .toList();
+    binding
+        .typing()
+        .watchedCalls()
+        .ifPresent(calls -> calls.note(written, function, Exprs.types(arguments)));
+    int depth = written.getParent().depth();
     FunctionBody body = FunctionBody.of(function);
     binding.noteUsed(function);
     binding.countNodes(function.definition().sql().length());

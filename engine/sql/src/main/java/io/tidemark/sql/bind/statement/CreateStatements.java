@@ -206,7 +206,9 @@ record CreateStatements(Catalog catalog) {
 
   private String current(
       ParserRuleContext part, String source, Relation.Derived relation, List<TextEdit> times) {
-    return new CurrentText(catalog, List.of(), relation.definition()).of(part, source, times);
+    return new CurrentText(
+            catalog, List.of(), relation.definition(), StoredTimes.of(relation, catalog))
+        .of(part, source, times);
   }
 
   private String input(Relation.View view) {
