@@ -24,7 +24,8 @@ public record TextEdit(int start, int end, String text) {
   public static String apply(Collection<TextEdit> edits, ParserRuleContext part, String source) {
     StringBuilder text = new StringBuilder();
     int done = part.getStart().getStartIndex();
-    Comparator<TextEdit> order = Comparator.comparingInt(TextEdit::start).thenComparingInt(TextEdit::end);
+    Comparator<TextEdit> order =
+        Comparator.comparingInt(TextEdit::start).thenComparingInt(TextEdit::end);
     for (TextEdit edit : edits.stream().sorted(order).toList()) {
       text.append(source, done, edit.start).append(edit.text);
       done = edit.end;
