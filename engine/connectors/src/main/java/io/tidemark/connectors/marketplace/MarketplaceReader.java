@@ -122,21 +122,28 @@ final class MarketplaceReader implements SourceReader {
       return List.of();
     }
     int share = Math.ceilDiv(maxEvents, partitions.size());
-    List<Claim> claims = new ArrayList<>();
-    long count = 0;
-    for (int turn = 0; turn < partitions.size() && count < maxEvents; turn++) {
+    List<Claim> waiting = new ArrayList<>();
+    long spare = maxEvents;
+    for (int turn = 0; turn < partitions.size() && spare > 0; turn++) {
       int partition =
           Objects.requireNonNullElse(partitions.higherKey(lastPartition), partitions.firstKey());
       lastPartition = partition;
       Progress progress = progress(partition);
       long available = Math.min(progress.limit, source.endOffset(partition, untilMillis));
-      long end = Math.min(available, progress.position + share);
-      if (progress.position < end) {
-        claims.add(new Claim(partition, progress.position, end));
-        count += end - progress.position;
-        sink.claimed(partition, end - 1);
-        progress.position = end;
+      if (progress.position < available) {
+        waiting.add(new Claim(partition, progress.position, available));
+        spare -= Math.min(share, available - progress.position);
       }
+    }
+    // A short poll says that nothing more is due, so partitions that trail get what others leave.
+    List<Claim> claims = new ArrayList<>();
+    for (Claim all : waiting) {
+      long extra = Math.max(0, Math.min(spare, all.to - all.from - share));
+      long end = Math.min(all.to, all.from + share + extra);
+      spare -= extra;
+      claims.add(new Claim(all.partition, all.from, end));
+      sink.claimed(all.partition, end - 1);
+      progress(all.partition).position = end;
     }
     return claims;
   }
