@@ -45,6 +45,24 @@ class FailingFormulasTest {
   }
 
   @Test
+  void aViewOfFewButWideGroupsIsCountedInTheBackgroundToo() {
+    cluster.runAndWait(
+        """
+        CREATE MATERIALIZED VIEW wide AS
+          SELECT payer, max(lpad(payer::text, 8000)), 1 / sum(amount) AS share FROM wires GROUP BY 1""");
+    String count = "SELECT failing_rows FROM tidemark.failures WHERE name = 'wide'";
+    assertThat(cluster.query(count)).containsExactly("0");
+    for (int payer = 0; payer < 2000; payer++) {
+      wires.append(payer % 2, payer, 1, payer);
+    }
+    run(10);
+
+    assertThat(cluster.query(count)).containsExactly("0");
+    run(1);
+    assertThat(cluster.query(count)).containsExactly("1");
+  }
+
+  @Test
   void theTableAnswersWithoutTheShardsAndCallsNoViewHealthy() {
     wires.append(0, 0, 0, 0);
     run(2);

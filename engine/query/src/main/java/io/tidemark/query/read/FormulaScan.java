@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class FormulaScan {
   private static final int GROUPS_PER_STEP = 16_384;
   private static final int GROUPS_PER_BATCH = 512;
+  private static final int BYTES_PER_GROUP = 128;
   private static final int COST_OF_A_REQUEST = 200;
 
   private final RelationId view;
@@ -105,7 +106,8 @@ public final class FormulaScan {
       // The batches grow from a single group, since a formula may be costly.
       int batch = Math.clamp(groups, 1, GROUPS_PER_BATCH);
       boolean more = shard.scanPage(layout.table(), KeyRange.ALL, after, batch, keys, values);
-      groups += keys.size;
+      // A wide group counts as many, or each asker would read a view of a few such groups whole.
+      groups += Math.max(keys.size, ((long) keys.used + values.used) / BYTES_PER_GROUP);
       failing += keys.size == 0 ? 0 : reader.countFailingFormulas(keys, values);
       after = more ? keys.bytes(keys.size - 1) : null;
       if (!more) {
