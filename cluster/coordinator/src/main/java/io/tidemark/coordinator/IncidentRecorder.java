@@ -6,6 +6,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Incident;
@@ -202,11 +203,12 @@ final class IncidentRecorder {
             .flatMap(catalog::find)
             .map(relation -> ", and \"%s\" took the most time".formatted(relation.name()))
             .orElse("");
+    String unit = SlotOptions.areIn(source) ? "bytes of its log" : "events";
     return new Cause(
         Evidence.LOAD,
         Objects.equals(report.lagEvents(), 0L)
             ? "the source was slow to tell whether events wait"
-            : "%d events waited%s".formatted(report.lagEvents(), costliest));
+            : "%d %s waited%s".formatted(report.lagEvents(), unit, costliest));
   }
 
   /** Leaves out short bursts, and the views that are behind only because their input is. */
