@@ -49,7 +49,8 @@ class FailingFormulasTest {
     cluster.runAndWait(
         """
         CREATE MATERIALIZED VIEW wide AS
-          SELECT payer, max(lpad(payer::text, 8000)), 1 / sum(amount) AS share FROM wires GROUP BY 1""");
+          SELECT payer, max(lpad(payer::text, 8000)), 1 / sum(amount) AS share FROM wires GROUP BY 1\
+        """);
     String count = "SELECT failing_rows FROM tidemark.failures WHERE name = 'wide'";
     assertThat(cluster.query(count)).containsExactly("0");
     for (int payer = 0; payer < 2000; payer++) {
