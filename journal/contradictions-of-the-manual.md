@@ -1,6 +1,6 @@
 # Where the manual of 0.4.0 contradicted itself
 
-A review listed 24 places. Where one page promised more, the product was to keep that promise, unless both were within the brief.
+A review listed 24 places. Where one page promised more, the product was to keep that promise, unless both were within the project's requirements.
 
 | Subject | Outcome |
 | --- | --- |

@@ -81,6 +81,11 @@ public final class TestbedOptions {
           "Leaves the nodes this user's rights and priority limit. Default: they get neither.")
   boolean privileged;
 
+  /**
+   * Lets a run pass on busy CPUs, where cold nodes can be left out with no fault. It is off since a
+   * cluster that lacks copies does less work, so its figures are not the job's. Turn it on only to
+   * check answers, as the tests do. See journal/runs/checker-of-order-and-gray-failures.md.
+   */
   @Option(
       names = "--allow-missing-copies",
       description =
