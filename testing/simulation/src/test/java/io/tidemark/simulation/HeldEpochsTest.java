@@ -11,6 +11,7 @@ import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -154,6 +155,37 @@ class HeldEpochsTest {
       simulation.network().heal();
       write(40);
       assertThat(await(reader.query("SELECT count(*) FROM t", read))).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aLastHeartbeatThatIsRepeatedAfterTheRestartEndsNoLaterLease() {
+    List<ToCoordinator.GatewayStatus> last = new ArrayList<>();
+    simulation
+        .network()
+        .dropIf(sent ->
+            sent.message() instanceof ToCoordinator.GatewayStatus status
+                && status.endsLease()
+                && sent.from().equals(gateway.id())
+                && last.add(status));
+    cluster.stop(gateway);
+    simulation.await("the stop", Duration.ofSeconds(10), () -> !gateway.isRunning());
+    simulation.runFor(Duration.ofSeconds(10));
+    write(1);
+
+    Session restarted = cluster.sessionOn(gateway);
+    Snapshot read = await(restarted.latest());
+    try (Snapshot.Hold _ = read.hold()) {
+      simulation.network().isolate(List.of(gateway.id()));
+      List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
+      for (int repeat = 0; repeat < 16; repeat++) {
+        simulation.nodes().getFirst().platform().network().sendToAll(all, Channel.COORDINATOR, last.getFirst());
+        write(3);
+      }
+
+      simulation.network().heal();
+      write(40);
+      assertThat(await(restarted.query("SELECT count(*) FROM t", read))).containsExactly("1");
     }
   }
 
