@@ -179,7 +179,12 @@ class HeldEpochsTest {
       simulation.network().isolate(List.of(gateway.id()));
       List<NodeId> all = simulation.nodes().stream().map(SimulatedNode::id).toList();
       for (int repeat = 0; repeat < 16; repeat++) {
-        simulation.nodes().getFirst().platform().network().sendToAll(all, Channel.COORDINATOR, last.getFirst());
+        simulation
+            .nodes()
+            .getFirst()
+            .platform()
+            .network()
+            .sendToAll(all, Channel.COORDINATOR, last.getFirst());
         write(3);
       }
 
