@@ -267,7 +267,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 
 | Page | What was decided |
 | --- | --- |
-| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md), [teams](runs/tested-teams.md), [their tools](runs/tested-teams-tools.md), [PostgreSQL](runs/tested-postgres.md), [files](runs/tested-files.md), [indexes before moves](runs/tested-indexes-before-moves.md), [views beside large writes](runs/tested-prior-views.md), [pins that wait](runs/tested-waiting-pins.md), [locks and failing formulas](runs/tested-operations.md) and [the changes for speed and scale](runs/tested-speed-and-scale.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
+| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md), [the typed catalog](runs/tested-typed-catalog.md), [logged windows](runs/tested-logged-windows.md), [sorted runs](runs/tested-runs.md), [steering](runs/tested-steering.md), [leaving out](runs/tested-leaving-out.md), [rankings](runs/tested-scale.md), [history](runs/tested-history.md), [teams](runs/tested-teams.md), [their tools](runs/tested-teams-tools.md), [PostgreSQL](runs/tested-postgres.md), [files](runs/tested-files.md), [files that change](runs/tested-changing-files.md), [indexes before moves](runs/tested-indexes-before-moves.md), [views beside large writes](runs/tested-prior-views.md), [pins that wait](runs/tested-waiting-pins.md), [locks and failing formulas](runs/tested-operations.md) and [the changes for speed and scale](runs/tested-speed-and-scale.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
 | [The parts that were tested for 0.5.0](runs/tested-parts.md) | Which parts had a tester after release 0.4.0, and what each found. |
 | [The manual, as a newcomer](runs/tested-manual.md) | The first steps, restores and an upgrade from 0.5.0 gave right answers. The upgrade lacked a step. |
 | [Tests that failed by chance](runs/tests-that-failed-by-chance.md) | One was a needless stop of a source. What makes the tests cheaper, and what does not. |
