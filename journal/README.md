@@ -304,7 +304,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [A short manual](short-manual.md) | Pages follow what a user does, and a test keeps the budget of words. |
 | [The manual's contradictions](contradictions-of-the-manual.md) | Which of them changed the product, and which only words. |
 | [Streams that go unread](streams-unread-while-nodes-die.md) | Why a test of subscriptions failed now and then, and what it does instead. |
-| [The other benchmarks, against 0.5.0](runs/width.md) | Most are level. Updates of state beyond memory run at half the rate, and the back office at 0.8. |
+| [The other benchmarks, against 0.5.0](runs/width.md) | Most are level. The generator slowed the updates of large state, which is fixed. The back office runs at 0.8, probably for a bystander's short epochs. |
 | [What the fixes after 0.4.0 cost](runs/cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |

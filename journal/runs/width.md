@@ -1,6 +1,6 @@
 # The other benchmarks, against release 0.5.0
 
-Nobody had timed these since 0.5.0. **Updates of state beyond memory run at half its rate, and the back office at about 0.8. Neither cause has been found.**
+Nobody had timed these since 0.5.0. **Updates of state beyond memory ran at half its rate, and the back office runs at about 0.8.** The first was [the generator's](#the-updates-ended-in-a-trickle), and is fixed. The second has [a likely cause](#the-back-office-has-a-bystander), and is open.
 
     LIMIT_SECONDS=115 benchmarks/width BUILD
 
@@ -41,13 +41,45 @@ The runs are short, so they include much compiling, above all each group's first
 | A scan, s | 2.7, 2.5, 2.6 | 3.3, 2.8, 3.3 | **1.27** |
 | Point reads' p99 in the last round, ms | 5.9, 6.1, 4.9 | 6.1, 5.8, 6.7 | 1.03 |
 
-The updates kept 1.6 to 1.9 of three CPUs busy, against 2.6 to 2.8. So today's code mostly waits: look at pacing and at room for writes before looking at costs. Only they and the back office lie clearly outside the other build's runs, and perhaps q19.
+The updates kept 1.6 to 1.9 of three CPUs busy, against 2.6 to 2.8. Only they and the back office lie clearly outside the other build's runs, and perhaps q19.
 
 These are today's rates over PostgreSQL's, prepared. Release 0.5.0 printed nothing within the time limit in all three turns, and today's first turn ended with an exception whose message the script cut off. Neither was explained.
 
 | price_check | seller_page | deep_page | index_range | many_groups | join |
 | --- | --- | --- | --- | --- | --- |
 | 1.24, 1.03 | 1.82, 1.95 | **0.88, 0.75** | 1.36, 1.49 | 3.2, 3.2 | 1.9, 2.1 |
+
+## The updates ended in a trickle
+
+I suspected the budgets for memory and disk, and was wrong. Sampling the offsets showed full epochs up to the last 4% of the updates, which then took 9 of the 24 s.
+
+The built-in generator gave each partition an equal share of a poll, even if the others had nothing left. A lane takes a short poll to mean that nothing more is due, and times the next by the last epoch's rate. So once only some of a reader's partitions trailed, each epoch read less than the one before.
+Partitions that trail now get what the others leave. Kafka's reader is not polled by rate, and never had this.
+
+| One run each, on three busy CPUs, with right answers | Before | After |
+| --- | --- | --- |
+| Thousand inserts a second | 133 | 207 |
+| Thousand updates a second | 83 | 177 |
+| Updates over inserts, which was 0.79 to 0.95 for 0.5.0 above | 0.62 | 0.85 |
+| Seconds for the last 80,000 events or so | 9 | about 1 |
+
+The inserts differ by the machine's load. **The fix has not been timed on a quiet machine.** Release 0.5.0 has the same generator and polling, and I did not find why it escaped.
+Two of the 64 partitions were 10% and 15% behind the others when the inserts ended. My guess is that they rested often between two readers. The slower scan was not looked into.
+
+## The back office has a bystander
+
+`payments` is small, and is now read to its end in the first seconds. `card_velocity` needs nothing else, so the source becomes a bystander, and stays one for over a minute after its last event. Meanwhile an epoch gets 250 ms of work and none may queue, so fixed costs weigh more.
+In 0.5.0 the same rule existed, but payments came in with the orders.
+
+| One run each, on three busy CPUs, with the script's command | 0.5.0 | Today | Today, ignoring bystanders |
+| --- | --- | --- | --- |
+| Thousand events for each CPU second | 54 | 56 | **76** |
+| Budget of a lane in the second half, thousand events | 45 to 119 | 11 to 32 | 79 to 179 |
+
+Today's budget times its price was 250 ms in nearly every sample, so that bound surely holds the epochs. How much it costs is less sure: the load varied, and **these runs did not show the loss against 0.5.0.**
+The warm-up read under 3% of the backlog today, and compiling took over a quarter of 0.5.0's measured CPU time. Profiles of the two builds were not compared.
+
+The last column was a throwaway patch. Such epochs are what keeps a light view fresh beside a backlog, so the rule cannot just go. Forgetting a silent source sooner than `SourceBacklogs.Advance.isRecent` does would help here, and would delay sources that get an event a minute. That was not built.
 
 ## Pages of an index
 
