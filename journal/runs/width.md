@@ -63,8 +63,8 @@ Partitions that trail now get what the others leave. Kafka's reader is not polle
 | Updates over inserts, which was 0.79 to 0.95 for 0.5.0 above | 0.62 | 0.85 |
 | Seconds for the last 80,000 events or so | 9 | about 1 |
 
-The inserts differ by the machine's load. **The fix has not been timed on a quiet machine.** Release 0.5.0 has the same generator and polling, and I did not find why it escaped.
-Two of the 64 partitions were 10% and 15% behind the others when the inserts ended. My guess is that they rested often between two readers. The slower scan was not looked into.
+The inserts differ by the machine's load. **The fix has not been timed on a quiet machine.** Release 0.5.0 then had 261 and 198 thousand, or 0.76, and 13.2 µs of CPU for an update against today's 12.9.
+It has the same flaw, but its partitions stayed within about 3% of each other, probably because it read them up to one record time. Today two of the 64 were 10% and 15% behind when the inserts ended. My guess is that they rested often between two readers. The slower scan was not looked into.
 
 ## The back office has a bystander
 
