@@ -13,6 +13,8 @@ import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ public final class WrittenTimes {
 
   /** A part of the text may be bound more than once. */
   private final Map<Token, Constant> byToken = new HashMap<>();
+
+  /** Strings that were read as something else than a time. */
+  private final Set<Token> others = new HashSet<>();
 
   private boolean usesZone;
 
@@ -76,6 +81,8 @@ public final class WrittenTimes {
     } else if (TIMES.contains(kindOf(type))) {
       constant.types.add(type);
       constant.types.sort(Comparator.comparingInt(each -> TIMES.indexOf(kindOf(each))));
+    } else {
+      others.add(constant.string);
     }
   }
 
@@ -88,9 +95,7 @@ public final class WrittenTimes {
   }
 
   private List<TextEdit> fixed() {
-    return times()
-        .map(each -> new TextEdit(each.string, each.string, TextEdit.literal(fixed(each))))
-        .toList();
+    return times().map(this::fixing).toList();
   }
 
   private List<TextEdit> floating() {
@@ -102,9 +107,23 @@ public final class WrittenTimes {
                   each.term,
                   "CAST(%s::text AS %s)"
                       .formatted(TextEdit.literal(each.string.getText()), TypeNames.declared(type)))
-              : new TextEdit(each.string, each.string, TextEdit.literal(fixed(each)));
+              : fixing(each);
         })
         .toList();
+  }
+
+  /**
+   * No one string can stand for a time in another form and for its own text. A cast makes a copy
+   * fail at the comparison with text, where it would otherwise have other rows.
+   */
+  private TextEdit fixing(Constant constant) {
+    String form = fixed(constant);
+    return others.contains(constant.string) && !form.equals(constant.string.getText())
+        ? new TextEdit(
+            constant.term,
+            "CAST(%s AS %s) /* also compared as text: write two comparisons */"
+                .formatted(TextEdit.literal(form), TypeNames.declared(constant.types.getFirst())))
+        : new TextEdit(constant.string, constant.string, TextEdit.literal(form));
   }
 
   /** Of intervals, styles differ only in how far a leading minus reaches. */
