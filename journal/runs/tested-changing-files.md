@@ -13,7 +13,7 @@ A model that had not written them tested [files that change](../parquet-files.md
 | A large file is copied, and the original deleted. | The error's advice was to delete the only copy. | It says to skip the old name. |
 | A view calls two overloads of a name, as the built-in `round` and a user's, or a better overload comes later. | `SHOW CREATE` and the dump chose a schema by the name alone. A copy gave 13 for 1009. | Binding notes each call's function, and casts its arguments if there are overloads. |
 | A view has a user's function in `FROM`, or tables of one name from two schemas. | The shown text did not load. | It does. |
-| One string is compared with a text and with a time. | The copy has other rows. | Open, as R170. It takes a rewrite of `BETWEEN`, not of a constant. |
+| One string is compared with a text and with a time. | The copy has other rows. | The shown text now has a cast, so that the copy fails instead (R170). A right copy takes a rewrite of `BETWEEN`, not of a constant. |
 
 Taking all changed contents for an error was the other option. It would have refused a placeholder and a rotation, whose footers show that nothing repeats.
 
