@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.Expr;
+import io.tidemark.sql.grammar.SqlParser.BetweenContext;
+import io.tidemark.sql.grammar.SqlParser.InContext;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * What a text takes from the session that it is bound in: the meaning of its constant times, and a
@@ -102,28 +105,44 @@ public final class WrittenTimes {
     return times()
         .map(each -> {
           SqlType type = each.types.getFirst();
-          return kindOf(type) == Kind.TIMESTAMPTZ
-              ? new TextEdit(
+          if (kindOf(type) != Kind.TIMESTAMPTZ) {
+            return fixing(each);
+          }
+          return isComparedAsText(each)
+              ? refusing(each)
+              : new TextEdit(
                   each.term,
                   "CAST(%s::text AS %s)"
-                      .formatted(TextEdit.literal(each.string.getText()), TypeNames.declared(type)))
-              : fixing(each);
+                      .formatted(
+                          TextEdit.literal(each.string.getText()), TypeNames.declared(type)));
         })
         .toList();
   }
 
-  /**
-   * No one string can stand for a time in another form and for its own text. A cast makes a copy
-   * fail at the comparison with text, where it would otherwise have other rows.
-   */
   private TextEdit fixing(Constant constant) {
     String form = fixed(constant);
-    return others.contains(constant.string) && !form.equals(constant.string.getText())
-        ? new TextEdit(
-            constant.term,
-            "CAST(%s AS %s) /* also compared as text: write two comparisons */"
-                .formatted(TextEdit.literal(form), TypeNames.declared(constant.types.getFirst())))
+    return isComparedAsText(constant) && !form.equals(constant.string.getText())
+        ? refusing(constant)
         : new TextEdit(constant.string, constant.string, TextEdit.literal(form));
+  }
+
+  /** Only these two read one operand several times, as a type for each of the others. */
+  private boolean isComparedAsText(Constant constant) {
+    return others.contains(constant.string)
+        && Trees.getAncestors(constant.term).stream()
+            .anyMatch(each -> each instanceof BetweenContext || each instanceof InContext);
+  }
+
+  /**
+   * No one string can stand for a time in another form and for its own text. So a copy fails at a
+   * function that does not exist. With a cast alone it would take another string for a time too.
+   */
+  private TextEdit refusing(Constant constant) {
+    return new TextEdit(
+        constant.term,
+        "\"also compared as text: write two comparisons\"(CAST(%s AS %s))"
+            .formatted(
+                TextEdit.literal(fixed(constant)), TypeNames.declared(constant.types.getFirst())));
   }
 
   /** Of intervals, styles differ only in how far a leading minus reaches. */
