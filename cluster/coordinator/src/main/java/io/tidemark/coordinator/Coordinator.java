@@ -201,9 +201,6 @@ public final class Coordinator {
   }
 
   private Duration tick() {
-    if (leader != null) {
-      leader.slowWorkers().waited(ticker.lateNanos());
-    }
     step();
     if (tickedNanos - heartbeatNanos >= HEARTBEAT.toNanos()) {
       heartbeatNanos = tickedNanos;

@@ -61,18 +61,6 @@ class LoadedLinksTest {
   }
 
   @Test
-  void aBusyLeaderNamesNobody() {
-    start(Shape.small(3));
-    nodes.simulation.runFor(PlacementLimits.YOUNG);
-    int leader = nodes.nodesWhere("is_leader")[0];
-    nodes.simulation.network().showAsBusy(nodes.node(leader).id());
-    every(ofMillis(250), () -> nodes.node(leader).occupyLoop("coordinator", ofMillis(250)));
-
-    assertNobodyIsLeftOut();
-    assertThat(nodes.nodesWhere("is_leader")).containsExactly(leader);
-  }
-
-  @Test
   void bulkDataNamesNobody() {
     start(FIVE);
     nodes.simulation.runFor(PlacementLimits.YOUNG);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.placement.StallDetector.Holdup;
 import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.LinkLoad;
 import io.tidemark.protocol.LinkProbes;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
@@ -55,9 +54,6 @@ public final class SlowWorkers {
   /** The leader's own, which carry the barriers and the reports. */
   private final LinkProbes links;
 
-  /** The answers to its pings wait for the coordinator's loop, which is not the worker's. */
-  private final LinkLoad load;
-
   private final DiskStalls disks;
   private long lateNanos;
 
@@ -107,7 +103,6 @@ public final class SlowWorkers {
     clock = platform.clock();
     network = platform.network();
     links = new LinkProbes(platform, Channel.WORKER, ToWorker.Ping::new);
-    load = new LinkLoad(clock);
     this.workers = workers;
     this.trust = trust;
     disks = new DiskStalls(clock);
@@ -121,11 +116,6 @@ public final class SlowWorkers {
 
   public boolean areCommitsLate() {
     return clock.nanos() - lateNanos < HeldTime.WINDOW_NANOS;
-  }
-
-  /** Counts a wait of the coordinator's timer for its turn. */
-  public void waited(long nanos) {
-    load.waited(nanos);
   }
 
   /** Takes a worker's answer to a ping. */
@@ -168,8 +158,6 @@ public final class SlowWorkers {
         : workers.hasBeenAwake()) {
       Delays own = reports.getOrDefault(network.self(), Delays.NONE);
       SortedMap<NodeId, LinkDelay> all = links.delays();
-      long explainedNanos = FACTOR * load.nanos();
-      all.replaceAll((_, delay) -> delay.beyond(explainedNanos));
       own.links().forEach((peer, delay) -> all.merge(peer, delay, LinkDelay::max));
       reports.put(
           network.self(), new Delays(own.stoppedNanos(), own.syncNanos(), own.loadNanos(), all));

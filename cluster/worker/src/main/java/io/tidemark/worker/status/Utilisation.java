@@ -1,6 +1,5 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.protocol.LinkLoad;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Loop;

@@ -1,10 +1,10 @@
-package io.tidemark.protocol;
+package io.tidemark.worker.status;
 
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.HeldTime;
 
 /**
- * Measures for how long a worker's or the leader's own work has lately stood in the way of pings: its control
+ * Measures for how long a worker's own work has lately stood in the way of pings: its control
  * loop's tasks, and its rows and deltas on the wire. Safe from any thread.
  */
 public final class LinkLoad {
@@ -31,7 +31,7 @@ public final class LinkLoad {
   }
 
   /** Returns about how much of {@link HeldTime#WINDOW_NANOS} that has taken. */
-  public synchronized long nanos() {
+  synchronized long nanos() {
     long now = clock.nanos();
     loadNanos *= StrictMath.exp((double) (fadedNanos - now) / HeldTime.WINDOW_NANOS);
     fadedNanos = now;
