@@ -90,6 +90,8 @@ class RewrittenFilesTest {
     assertRefused("overwritten", "all.parquet may have rows of");
     assertThat(run(sql, "TABLE overwritten_totals")).isEqualTo(totalsOf(200));
     run(sql, "ALTER SOURCE overwritten SET (skip_files = 'old/*')");
+    look("overwritten");
+    assertFails(sql, "TABLE overwritten_totals", "55000", "which its source now skips");
     rebuild("overwritten");
     assertBothCount("overwritten", 200);
   }
