@@ -13,7 +13,7 @@ A model that had not written them tested [files that change](../parquet-files.md
 | A large file is copied, and the original deleted. | The error's advice was to delete the only copy. | It says to skip the old name. |
 | A view calls two overloads of a name, as the built-in `round` and a user's, or a better overload comes later. | `SHOW CREATE` and the dump chose a schema by the name alone. A copy gave 13 for 1009. | Binding notes each call's function, and casts its arguments if there are overloads. |
 | A view has a user's function in `FROM`, or tables of one name from two schemas. | The shown text did not load. | It does. |
-| One string is compared with a text and with a time. | The copy has other rows. | The shown text now has a cast, so that the copy fails instead (R170). A right copy takes a rewrite of `BETWEEN`, not of a constant. |
+| One string is compared with a text and with a time. | The copy has other rows. | The shown text now makes the copy fail instead (R170). A right copy takes a rewrite of `BETWEEN`, not of a constant. |
 
 Taking all changed contents for an error was the other option. It would have refused a placeholder and a rotation, whose footers show that nothing repeats.
 
@@ -35,3 +35,24 @@ Taking all changed contents for an error was the other option. It would have ref
 ## Not tried
 
 S3 beyond the existing tests, files of Spark itself, pages over a megabyte, sinks, serving nodes, and a full disk. The kills did not single out the leader.
+
+## A second reading of the fixes
+
+Another model read the fixes above, and tried them on three real nodes.
+
+| Steps | Outcome | Now |
+| --- | --- | --- |
+| A string is compared with a time and with another string, as in `'2026-01-01' BETWEEN '2026-01-01' AND at`, or with `IN`. | R170's first guard was a cast. The copy took the other string for a time too, loaded, and gave false for true. | The shown text calls a function that does not exist, and whose name says why. |
+| `skip_files` is set, and a view that is not yet marked is replaced by the same query at once. | The replacement did nothing in one of six tries, since only the next look marks the view. `RewrittenFilesTest` failed once for it. | Open, as R171. The test waits for the mark and asserts it. `ALTER SOURCE` would have to wait for that look. |
+| A file that `distinct_files` names is written again, with another compression or more rows. | Live views count its rows twice, without an error. Before the fix they ignored the new contents. | It is what the option says, and the manual now names the case. |
+
+The fix's own change to `RewrittenFilesTest` is stricter: a look that had to succeed must now be refused, and the earlier assertions stay.
+
+These held:
+
+- 84 views of times and calls, made in Tokyo's zone and copied in Honolulu's after 13 overloads had been added. Two more had to fail for R170, and did. Seven defaults were shown rightly.
+- The same rows under the same name, with another type, no statistics or one more column, were refused. So was a file that grew after it was emptied, or after it had expired.
+- Swapped names, two rotations under `expired_files`, and a large file that got other rows and then its first ones back. Live views counted each row once.
+- A listed file that changed on a paused source, before it was read. The source stopped after `RESUME`, and named it.
+
+Not tried: these copies in PostgreSQL, R170's guard in the dump of a quoted function body, and faults while files change. The casts against overloads have a branch for `char(n)`, which no function can take.

@@ -45,3 +45,9 @@ Reads gave the earlier total until then, and none was refused. The count and sum
 ## Not tried
 
 A cut link, for which a pause stood in. Real migration tools, a browser, and a console with passwords. The counts of views from earlier releases. A large transaction on three nodes.
+
+## A second reading of the fix
+
+Another model read the count by bytes, and found no counter-example. On three nodes, views with narrow groups, wide keys and wide values each showed 10, 30 and 1,000 failing groups within a second, at up to 3,000 groups and 9 MB. In one run on cold nodes, the two wide views still had their earlier count after 12 s. The rest after a count in the background allows that, but it was not shown to be the cause.
+
+It also read the generator's fuller polls. A backfill of 200,000,007 orders, with one of three nodes killed 2 s into it, gave the count and sums that one node of 0.5.0 gave.
