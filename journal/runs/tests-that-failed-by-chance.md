@@ -10,6 +10,9 @@ A commit that had passed all tests failed two of them in its next run, and four 
 | `ReplaceTest`, the deepest plans | **A defect.** A new view was compiled by whichever thread found its confirmation complete. A session's thread has a small stack, and Jackson's handling of the overflow left one of its classes unusable until a restart. A trace showed one view of three compiled there. | Sessions hand their DDL on through a planner's thread, which has a large stack. The overflow itself was not reproduced. |
 | `ClusterSimulationTest`, seed 6 with groups, once other changes had reordered it | **A defect.** Lost packets held an epoch open for 4.8 s. Its plan said that a disk was full, so 19 writes were refused, although most came after it had room again. | Writes go by the newest plan that the worker has. If that one is late too, the same can happen. The first fix still took a budget of 0 for a full disk, which the last plan before a stop has too, and 42 seeds failed. |
 | `GrayFailuresTest`, a lost disk beside a slow one, at 8b28f299a | The first fix of the deepest plans added a task to the router's loop, which changed every random delay after it. A write then took 12.6 s, where the limit is 10 and it had taken 9.3. Half of all seeds failed. | At first the task only moved to the gateway, and the test passed by luck. [Three causes](../after-a-fault.md#a-recovery-beside-a-slow-disk) were then fixed, and the task is back. |
+| `KafkaTruncationTest`, a resume just after its partition moved | **A defect.** The monitor's last look had failed, and `RESUME WITH (history = 'available')` was refused at once as unreachable. | It waits 3 s for an answer first. `FirstViewTest` has the case. |
+| `FaultsUnderLoadTest`, frames and indexes, at 4f718215b | **Known issue B34, and open.** After a kill of all nodes, the tables were within 2 s again, so the checker took the cluster for recovered. 0.2 s later the backlog's last events put an as-of join into a burst for one epoch, and one of 51,856 requests got `57P03`. All answers were right. The machine's other 16 CPUs were full. | Nothing, so it can fail again. Reads could wait for a short burst, as they do for sources that are apart. That changes what every burst shows, and came too late to be tested. |
+| `FaultsUnderLoadTest`, all five, at 543a0068e | The machine's load was 175, from other work on the CPUs that the test takes for its own. Four broke only limits of time, and the fifth timed out. | Nothing. That is known issue R39. |
 
 For the first, a fixed wait of 5 s was the simpler option. It is one more guess about time, and would have delayed every true stop.
 

@@ -79,6 +79,23 @@ class FirstViewTest {
   }
 
   @Test
+  void aResumeThatSkipsGapsOutlastsAFailedLookButNotAnOutage() {
+    String resume = "ALTER SOURCE wires RESUME WITH (history = 'available')";
+    wires.setReachable(true);
+    await(session().define(VIEW));
+    await(session().define("ALTER SOURCE wires PAUSE"));
+    wires.setReachable(false);
+    assertThatThrownBy(() -> await(session().define(resume)))
+        .hasMessageContaining("cannot be reached");
+
+    CompletableFuture<?> resumed = session().define(resume);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(resumed).isNotDone();
+    wires.setReachable(true);
+    await(resumed);
+  }
+
+  @Test
   void aTransactionThatCommitsMeanwhileDoesNotPublishIt() {
     CompletableFuture<?> committed =
         session()

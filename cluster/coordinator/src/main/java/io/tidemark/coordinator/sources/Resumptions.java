@@ -183,11 +183,15 @@ public final class Resumptions {
       return GO_ON;
     }
     if (watch.isUnreachable(source.id())) {
-      return resume.skipsGaps()
-          ? new Refuse(
+      if (!resume.skipsGaps()) {
+        return GO_ON;
+      }
+      // One look fails whenever a partition changes its leader.
+      return clock.wallMillis() - sinceMillis < SourceWatch.FIRST_ANSWER.toMillis()
+          ? new Wait()
+          : new Refuse(
               "source %s cannot be reached, so what it has lost is not known"
-                  .formatted(source.name()))
-          : GO_ON;
+                  .formatted(source.name()));
     }
     SourceMonitor.Found found = watch.found(source.id());
     if (found == null || found.askedMillis() < sinceMillis) {

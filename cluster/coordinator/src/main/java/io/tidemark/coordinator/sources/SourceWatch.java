@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's view of what the sources' logs hold. */
 public final class SourceWatch implements AutoCloseable {
   /** How long a source may take to answer at first before it counts as unreachable. */
-  private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
+  static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   /** A busy machine or an election among the brokers makes a source unreachable for less long. */
   static final Duration OUTAGE = Duration.ofSeconds(15);
