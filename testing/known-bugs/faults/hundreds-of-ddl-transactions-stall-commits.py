@@ -6,6 +6,8 @@ writes to an unrelated table all the while.
 
 Right: the transactions commit, or some are refused with a retryable error, and the other client's writes go on: none takes over 5 s
 (the promise is 2 s). CONTROL=1 sends the same two statements as two strings, so that they are two transactions.
+
+It holds on three idle CPUs. To see it fail, confine it to one and set AGE=22, since no link counts against a process in its first 20 s.
 """
 import collections
 import os
@@ -23,6 +25,7 @@ def check(rig):
     cluster = rig.cluster().up()
     other, outcomes = cluster.session(timeout=PATIENCE), collections.Counter()
     other.query(f"{CREATE}; CREATE TABLE unrelated (i int)")
+    time.sleep(int(os.environ.get("AGE", 0)))
     sessions, gate = [cluster.session(i % 3, timeout=PATIENCE) for i in range(CLIENTS)], threading.Barrier(CLIENTS)
 
     def start(i):
