@@ -1,9 +1,9 @@
 # The promises of 0.6.0
 
 **Problem.** This release changes how sources meet, who is left out of a commit, and what windows and indexes store. It adds archives, files and PostgreSQL as a source. Each can break a promise in silence.
-So a model that wrote none of the code added 23 promises to the list of 158, and checked records of clients under faults against it. More changes came after these runs.
+So a model that wrote none of the code added 23 promises to the list of 158, and checked records of clients under faults against it. More changes came after runs A to H, so another model repeated the check [on the final code](#on-the-final-code).
 
-**No answer was wrong, and no confirmed write was lost, except those after a restored epoch. One restore could not read its PostgreSQL tables (R190). The limits of time held in the one run with CPUs to spare, and were missed in the others.**
+**No answer was wrong, and no confirmed write was lost, except those after a restored epoch. One restore could not read its PostgreSQL tables (R190). The limits of time were missed on full CPUs. With CPUs to spare they held in E, but on the final code commits once stood still for 2.8 s after a cut.**
 
 ## What the manual promises differently
 
@@ -11,13 +11,14 @@ So a model that wrote none of the code added 23 promises to the list of 158, and
 | --- | --- | --- |
 | Sources that meet (P50, now P159) | They advance together by record time. | A view shows them within 2 s by arrival, or is refused. That is stronger for answers, and refuses more reads. Offsets may be further apart, and in run A they were, by 37 s. |
 | A slow node (P25) | Its work moves. | It is left out, and commits are on two disks meanwhile. |
-| A removed gateway's transaction (P43) | It keeps its epoch for 10 minutes. | Not if that node is stopping. This is weaker. |
-| Wrong answers (P9, P12, P64, P67) | 28 known issues | None is listed. What no reader could tell from ordinary input has moved to [what is not covered](../../docs/guarantees.md#what-is-not-covered), so those cases now limit the promise. |
-| Staleness (P3, P54, P58) | 16 known issues | At 543a0068e, seven more: R113, R114, R119, R130, R140, R142 and R144 |
+| A removed gateway's transaction (P43) | It keeps its epoch for 10 minutes. | The same. For a while a node that was stopping was excepted, until b83b07348. |
+| Wrong answers (P9, P12, P64, P67) | 28 known issues | None is listed. What no reader could tell from ordinary input has moved to [what is not covered](../../docs/guarantees.md#what-is-not-covered), so those cases now limit the promise. So do Parquet files whose rewrite or damage cannot be seen (P177). |
+| Staleness (P3, P54, P58) | 16 known issues | At 543a0068e, seven more: R113, R114, R119, R130, R140, R142 and R144. By 9435c5f25, R144 had gone, and R160, R180, R181 and R200 had come. |
+| Epochs in a second | About twelve | Five to twelve |
 
 ## The runs
 
-The recorder, `history.py`, is outside this repository, and has its own model of the answers. Its check of P50 gave way to one of P159. All runs had 5 cores for the nodes, Kafka, PostgreSQL and the clients, and shared them with other work.
+The recorder, `history.py`, is outside this repository, and has its own model of the answers. Its check of P50 gave way to one of P159. Runs A to H had 5 cores for the nodes, Kafka, PostgreSQL and the clients, and shared them with other work.
 They had three coordinators of 1 GiB that were also workers, 16 shards and 240 orders a second. Except in A, the nodes had only the first tier of the JIT compiler.
 
 | Run | Commit | Seed | Length | Cores busy | Requests | Clients | Faults |
@@ -81,3 +82,62 @@ A row HELD in the cases that were tried, which are often only a part of it. The 
 | P176 to P178 | The causes for which a PostgreSQL source stops, and files that change or are compacted |
 | P7, P8, P41, P44, P46, P49, P51 to P53, P57, P64, P68, P71, P76, P77, P79 to P86, P88 to P91, P95, P100 | Limits of memory, disks and pins, how soon a cut-off gateway refuses, gaps, bursts, priorities, spikes, and most of serving nodes |
 | P103 to P110, P115 to P117, P119 to P127, P131 to P141, P143 to P158 | Functions, formats, damaged backups, upgrades, large clusters, monitoring and secrets |
+
+## On the final code
+
+These runs are of 9435c5f25, with new seeds and the same checks. Each ran once. Only 71a3b8fbb, which changes when a `RESUME` is refused as unreachable, had changed the product by their end.
+Each had 4 cores of its own for the nodes, Kafka, PostgreSQL and the clients. The nodes and the load were as above, with only the first tier of the JIT compiler.
+
+**No promise about answers, writes, epochs or pins broke. All three runs missed limits of time, one of them with CPUs to spare.**
+
+| Run | Seed | Length | Cores busy | Events | Requests | Clients | Faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| I | 8101 | 625 s | 87% | 351,720 | 43,777 | All but the costly view | 27 of the 55 kinds: kills, pauses and cuts, also long, overlapping, of the leader and during a recovery, three with a wipe, a power cut, a failing and a slow disk, a slow node, a stutter, resets, a drain, a spike, a paused broker, and a pause and a crash of PostgreSQL |
+| J | 8102 | 220 s | 85% | 163,320 | 16,024 | Without large writes, subscriptions and the costly view | 11: kills of one, the leader and all, two pauses, three cuts, two stutters and a narrow link |
+| K | 8103 | 270 s | 89% | 178,464 | 18,515 | As F, with a serving node | 12: twice each a wipe beside one and beside two half-working nodes, a lopsided backlog, an old disk and a killed broker, and once a damaged disk and a crash of PostgreSQL. Power cuts went with some wipes. |
+
+### What held
+
+The rows about answers, writes, epochs and pins under [Held](#held) held again, except that P62 was not tried. The first pin of I was read for 633 s.
+
+| Rows | Compared | I | J | K |
+| --- | --- | --- | --- | --- |
+| P1, P9 | Reads against the model | 10,102 | 1,476 | 2,557 |
+| P111 to P114 | States of sinks | 3,956 | 766 | 1,185 |
+| P128, P170 | Reads of a restored point | 283 | 283 | 283 |
+| P63 | Reads of a restored single copy | 450 | | 450 |
+| P159 | Reads of sources in step | 2,989 | 1,076 | 993 |
+| P159 | The greatest skew that was served | 1.6 s | 1.2 s | 1.7 s |
+| P160 | Probes beside a node that should be left out, all fresh | 39 | 89 | |
+| P162 | Logged windows | 300 | 146 | 202 |
+| P163 | Reads by index | 648 | 349 | 446 |
+| P164 | Rankings | 394 | 200 | 270 |
+| P165 | Reads under changing roles | 580 | 255 | 435 |
+| P166 | Turns under a lock | 221 | 118 | 72 |
+| P168 | Reads of backfills from the archive | 108 | 59 | 51 |
+| P172 to P175 | Reads of PostgreSQL's tables | 932 | 448 | 552 |
+| P177 | Reads of files | 185 | 80 | 103 |
+
+In J, healthy tables trailed by 1.87 s at p99 and 1.98 s at worst, which is barely within the limit. E had 0.96 s and 1.5 s, with one more core.
+In I, one backfill was refused with `55000`, because a file was moved under it.
+
+### What was missed
+
+| Rows | Run | What happened | Cores busy then | Known issue |
+| --- | --- | --- | --- | --- |
+| P54 | J | **Commits stood still for 2.8 s after a worker was cut off.** The manual says about a second, and the recorder allows 2.5. | 40%, and 90% just before | B4 has the symptom, but not the likely cause |
+| P54 | I | Commits stood still for 2.7 s after the leader was killed. | 90% | B4 |
+| P3, P48 | I, K | 120 probes, and five reads of PostgreSQL's tables, were 2 to 3.6 s stale without a fault or during a drain. Nine reads were refused for their `max_staleness`. | 93% or more | B4 |
+| P3 | I | Four reads of views got `57P03` during a large write or a burst. | 91% or more | B34 |
+| P55, P58 | I, K | After six faults, tables were not yet fresh when the recorder stopped waiting, 4 to 24 s after healing. In these runs it waits only 5 or 3 s once all copies are back. | 91% or more | B4, B34, R39 |
+
+Only the first says something about CPUs to spare. That worker had been paused for 1.9 s, until 4 s before the cut. A worker that returns after a silence of 1 to 4 s may be silent for 2.5 s during the next 20 s (`LENIENT_SILENCE_NANOS`), as in 0.5.0.
+That fits the log: the leader gave it up 2.5 s after the cut, and committed 0.2 s later. The manual at that commit does not state this rule. The cause was read from the code, and not reproduced.
+
+### What was not checked
+
+- All under [Not checked](#not-checked), and so the new rules for files that change.
+- Wrong clocks (P62), the costly view, and workers in groups.
+- A gateway that is cut off after it has announced its stop, which is the case of P43 that b83b07348 mends. No fault aims at it.
+- R190 was not met, and is still open.
+- Limits of time on idle CPUs, or with the whole JIT compiler.
