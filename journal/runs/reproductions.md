@@ -3,6 +3,8 @@
 Each bug that testers had found in earlier releases has a reproduction, kept outside the project. A model ran them on commit 543a0068e. None gave a wrong answer or lost data.
 Two missed limits of time in every run, and are now the known issues R180 and R181. They ran again [on CPUs of their own](#on-cpus-of-their-own).
 
+The 35 scripts on writes, coordinators and backups that test no limit of time ran again on fb1257c47, with the quick compiler, and all held.
+
 ## Method
 
 Each script starts its own cluster on three CPUs. Up to eight ran at once on seven CPUs, at times beside a full run of the tests. To save CPU time, all but the cases and most of `writes` had only the quick compiler.
