@@ -1,0 +1,33 @@
+# The final figures of release 0.6.0
+
+All runs were made on a virtual machine with 32 AMD EPYC CPUs that ran nothing else. Each section had a fresh one, so compare only within a section. The tables have all runs, in their order. "Waited" is the time for which the machine's CPUs waited for their host, summed over the run.
+
+## PostgreSQL as a source
+
+    bin/tidemark bench postgres --engine-cores 12 --rows 4000000 --changes 500000 \
+      --sizes 100,2,20000,500000 --seconds 8
+
+543a0068e (old) and a75b39c62 (new) ran in turn, each under its own benchmark. Among the commits between them is db3589392, which reads the stream in batches. All answers were right, and every shard had three copies. Rates are in thousands of rows a second, with those of PostgreSQL's own subscription in brackets.
+
+| | Old | New | Old | New | Old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| Snapshot, cold | 1,470 (385) | 2,008 (408) | 2,176 (411) | 2,116 (453) | 2,232 (445) | 2,168 (451) |
+| Snapshot, again | 1,861 | 2,840 | 2,699 | 2,722 | 2,801 | 2,691 |
+| Transactions of 2 | 50 (41) | 76 (47) | 53 (45) | 71 (48) | 53 (45) | 79 (45) |
+| Of 100 | 109 (83) | 146 (89) | 105 (81) | 162 (89) | 107 (89) | 155 (89) |
+| Of 20,000 | 97 (88) | 138 (91) | 106 (98) | 117 (90) | 105 (99) | 124 (77) |
+| One of 500,000 | 71 (70) | 107 (67) | **74 (78)** | 90 (77) | **77 (77)** | 108 (74) |
+| Decoding alone: of 2 | 233 | 302 | 305 | 325 | 319 | 255 |
+| Of 100 | 498 | 691 | 569 | 549 | 698 | 669 |
+| Of 20,000 | 493 | 598 | 563 | 489 | 578 | 446 |
+| One of 500,000 | 199 | 249 | 255 | 258 | 251 | 239 |
+| CPU seconds per million: snapshot, cold | 6.7 | 4.4 | 4.2 | 4.2 | 4.0 | 4.0 |
+| Snapshot, again | 5.1 | 3.4 | 3.6 | 3.3 | 3.0 | 3.1 |
+| Transactions of 2 | 43.2 | 15.8 | 33.6 | 18.0 | 31.7 | 15.3 |
+| Of 100 | 21.2 | 14.7 | 22.7 | 12.5 | 23.1 | 14.4 |
+| Of 20,000 | 18.7 | 11.7 | 17.7 | 15.1 | 17.4 | 12.7 |
+| One of 500,000 | 18.6 | 11.0 | 17.2 | 12.0 | 17.5 | 10.5 |
+| Freshness p50/p99 at 100,000 rows a second, ms | 123/269 | 116/194 | 106/176 | 113/219 | 102/181 | 112/180 |
+| Waited, s | 0.25 | 0.14 | 0.20 | 0.12 | 0.17 | 0.19 |
+
+The new build beat the subscription in every run, by 1.2 to 1.8 times for changes. **It misses the goal of 250,000 changes a second.** The snapshot took in twice its goal of a million.
