@@ -31,3 +31,19 @@ All runs were made on a virtual machine with 32 AMD EPYC CPUs that ran nothing e
 | Waited, s | 0.25 | 0.14 | 0.20 | 0.12 | 0.17 | 0.19 |
 
 The new build beat the subscription in every run, by 1.2 to 1.8 times for changes. **It misses the goal of 250,000 changes a second.** The snapshot took in twice its goal of a million.
+
+## History
+
+    bin/tidemark bench archive --events 1000000000 --rounds 3 --nodes 3 --engine-cores 12
+
+b78b8770d ran this once, which took 444 s. Each backfill reads 300 million rows. All answers were right, every shard had three copies, and the machine waited 1.75 s. The cells are seconds, with CPU seconds in brackets.
+
+| Round | Kafka | Archive | Files | New files |
+| --- | --- | --- | --- | --- |
+| 1, which warms up | 9.12 (99) | 10.86 (110) | 3.40 (32) | 3.89 (32) |
+| 2 | 8.79 (93) | 9.69 (97) | 3.06 (28) | 3.70 (30) |
+| 3 | 8.80 (94) | 10.61 (105) | 3.56 (32) | 3.78 (32) |
+
+In the warm rounds **the archive took 1.10 and 1.21 times as long as Kafka, which misses its goal.** Files were 2.9 and 2.5 times as fast, and new files 2.4 and 2.3. The live table was never over 0.2 s old. Archiving took 22.8 s and 238 CPU seconds, and stored 45.3 bytes an event against Kafka's 55.0.
+
+**The run with `--nodes 6 --engine-cores 24` gave no figure.** It was cut off after 486 s, before it had printed the line on archiving, which came after 348 s with three nodes. The machine waited 38.9 s. That run leaves Kafka and the writers of the backlog 8 CPUs instead of 20, which is the likely cause, but nothing shows which step it was in. Allow it a quarter of an hour.
