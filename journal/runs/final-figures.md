@@ -47,3 +47,28 @@ b78b8770d ran this once, which took 444 s. Each backfill reads 300 million rows.
 In the warm rounds **the archive took 1.10 and 1.21 times as long as Kafka, which misses its goal.** Files were 2.9 and 2.5 times as fast, and new files 2.4 and 2.3. The live table was never over 0.2 s old. Archiving took 22.8 s and 238 CPU seconds, and stored 45.3 bytes an event against Kafka's 55.0.
 
 **The run with `--nodes 6 --engine-cores 24` gave no figure.** It was cut off after 486 s, before it had printed the line on archiving, which came after 348 s with three nodes. The machine waited 38.9 s. That run leaves Kafka and the writers of the backlog 8 CPUs instead of 20, which is the likely cause, but nothing shows which step it was in. Allow it a quarter of an hour.
+
+## The main job against release 0.5.0
+
+    bin/tidemark bench marrowgate --node-build DIR --rate 2500000 --engine-cores 8 --connections 8000 \
+      --warmup 40 --seconds 20 --samples 0 --patience 90 --kafka-dir /dev/shm
+
+Release 0.5.0 (cb1196576) and 4f718215b ran in turn, both under the benchmark of 4f718215b and with a new seed for each run. Each run checked over 29 million rows, six audits and about 6,000 of the load's answers, and all were right. Every shard had three copies. All runs took in the full load, and no query was refused or missed.
+
+| | 0.5.0 | New | 0.5.0 | New | 0.5.0 | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU seconds per million events | 2.45 | 2.03 | 2.14 | 1.93 | 2.21 | 1.83 |
+| Cores busy | 6.2 | 5.1 | 5.4 | 4.8 | 5.5 | 4.6 |
+| Freshness p50/p99, ms | 146/372 | 238/365 | 130/258 | 232/365 | 134/281 | 224/341 |
+| Queries' p50, ms | 2.92 | 2.68 | 2.62 | 2.63 | 2.74 | 2.62 |
+| Queries' p99, ms | **12.38** | **10.16** | 6.07 | 7.11 | 7.32 | 6.70 |
+| Queries' p99.9, ms | 19.5 | 17.5 | 11.2 | 11.3 | 11.0 | 12.1 |
+| Slowest audit, s | 1.3 | 0.8 | 1.1 | 0.7 | 1.1 | 0.7 |
+| Most memory, GiB | 14.5 | 12.6 | 14.4 | 12.4 | 14.3 | 12.7 |
+| Disk at the start and the end, GiB | 5.6, 5.8 | 7.9, 10.1 | 5.5, 5.8 | 7.9, 10.1 | 5.5, 6.0 | 7.9, 10.1 |
+| Written, MB/s | 254 | 171 | 250 | 171 | 250 | 171 |
+| Ready after, s | 46.7 | 44.2 | 25.3 | 25.2 | 25.8 | 25.3 |
+| Fresh after the load began, s | 23 | 7 | 8 | 7 | 8 | 8 |
+| Waited, s | 0.85 | 0.41 | 0.45 | 0.51 | 0.92 | 1.74 |
+
+The medians are 1.93 CPU seconds against 2.21, a ratio of 0.87, and the ranges do not overlap. In return the median event shows about 100 ms later, and the disks hold more and were still filling. The first run of each build missed the queries' limit of 10 ms.
