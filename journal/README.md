@@ -298,6 +298,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Where the time goes](runs/where-the-time-goes.md) | The main job takes 2.5 times the least CPU time, and its slowest epochs coincide with scans. |
 | [After the redesigns](runs/after-the-redesigns.md) | The main job beside 0.5.0, and the fraud rules at the full load on 12 cores. |
 | [The main job after 0.5.0](runs/main-job-after-0.5.0.md) | The cuts and the new types add no CPU time that stands out. |
+| [The final figures of 0.6.0](runs/final-figures.md) | The main job takes 0.87 of 0.5.0's CPU time, and takes in 9.7 to 11 times Flink's events for each CPU second. |
 | [Performance up to 0.5.0](runs/performance-up-to-0.5.0.md) | The figures that that release published. |
 | [What the foundations cost](runs/cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |

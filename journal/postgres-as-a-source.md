@@ -104,7 +104,40 @@ The roofline for the stream is the server's one process that decodes, which is t
 two to three of the four CPUs busy, and the compilers still at work. `pg_recvlogical` was tried as that bound first, and was slower than Tidemark.
 
 The snapshot is bound by the four CPUs, and misses a million rows a second there. One node with one copy took 1.22 and then 1.44 million, at 2.5 and 2.0 CPU s per million. In a
-profile of three nodes, reading and parsing were 15% of the samples, and the rest lay mostly in the store. Three nodes with CPUs of their own were not measured.
+profile of three nodes, reading and parsing were 15% of the samples, and the rest lay mostly in the store.
 
 One transaction of 1.2 million rows of 1 KB went into three nodes of 1 GiB in 39 s, on the same CPUs. Reads saw none of it and then all. A second source's rows were
 mostly under 1.7 s old meanwhile, and once 2.7 s, again with the probe's period.
+
+### On a quiet machine
+
+These ran on 32 AMD EPYC CPUs that ran nothing else. The stream was slower there than on the four busy CPUs. Three runs of 543a0068e with the default options were cut off after 400 s, without output. Three with `--rows 500000 --changes 200000 --sizes 100,2 --rate 20000 --seconds 5` gave:
+
+| Thousand rows a second | Subscription | Tidemark |
+| --- | --- | --- |
+| Snapshot, cold | 405, 383, 388 | 742, 746, 726 |
+| Snapshot, again | | 828, 876, 894 |
+| Transactions of 100 | 93, 91, 86 | 98, 97, 94 |
+| Of 2 | 51, 55, 45 | 51, 54, 52 |
+
+Freshness had a p99 of 147, 151 and 148 ms.
+
+The server's sender was at 98% of a CPU, while Tidemark's reader was at 52%. The server sends each row by itself, and wakes the reader for each. A bare reader of the slot in Python, on a busy machine, tried three ways:
+
+| The reader | MB a second |
+| --- | --- |
+| Wakes for each packet | 16.6 and 17.0 |
+| Pauses for 1 to 5 ms | 17 to 29 |
+| Pauses, and has a receive buffer of 32 or 64 KB | 28 to 35 |
+
+The small buffer was rejected, since it would cap a far link. Since db3589392 the reader pauses for 2 ms once it has read all that has come. Builds from before and after it ran in turn, three times each, with 4 million rows and the nodes on 12 cores. [The runs' page](runs/final-figures.md#postgresql-as-a-source) has the command and all figures. These are the medians.
+
+| Thousand rows a second | Subscription, all six runs | 543a0068e | a75b39c62 | CPU s per million, before and after |
+| --- | --- | --- | --- | --- |
+| Snapshot, cold | 428 | 2,176 | 2,116 | 4.2, 4.2 |
+| Transactions of 2 | 45 | 53 | 76 | 33.6, 15.8 |
+| Of 100 | 89 | 107 | 155 | 22.7, 14.4 |
+| Of 20,000 | 91 | 105 | 124 | 17.7, 12.7 |
+| One of 500,000 | 76 | 74 | 107 | 17.5, 11.0 |
+
+For each size of transaction, the slowest new run beat the fastest old one. The goal of 250,000 changes a second is still missed, and the snapshot meets its goal twice over. Freshness at 100,000 rows a second had a p99 of 180 to 219 ms.

@@ -1,6 +1,6 @@
 # The final figures of release 0.6.0
 
-All runs were made on a virtual machine with 32 AMD EPYC CPUs that ran nothing else. Each section had a fresh one, so compare only within a section. The tables have all runs, in their order. "Waited" is the time for which the machine's CPUs waited for their host, summed over the run.
+All runs were made on a virtual machine with 32 AMD EPYC CPUs that ran nothing else. Each series had a fresh one, so compare only runs that were made in turn. The tables have all runs, in their order. "Waited" is the time for which the machine's CPUs waited for their host, summed over the run.
 
 ## PostgreSQL as a source
 
@@ -72,3 +72,47 @@ Release 0.5.0 (cb1196576) and 4f718215b ran in turn, both under the benchmark of
 | Waited, s | 0.85 | 0.41 | 0.45 | 0.51 | 0.92 | 1.74 |
 
 The medians are 1.93 CPU seconds against 2.21, a ratio of 0.87, and the ranges do not overlap. In return the median event shows about 100 ms later, and the disks hold more and were still filling. The first run of each build missed the queries' limit of 10 ms.
+
+## The main job against the baseline
+
+The same command, with `--patience 150`, ran the baseline (10dff1a) and bdd2f5c56 in turn, both under the benchmark of bdd2f5c56. That commit differs from 4f718215b only in how a source resumes and how times are written in definitions. The baseline also had `--no-retry --privileged`, [as before](performance-up-to-0.5.0.md#against-earlier-releases). All answers that were checked were right, and every shard had three copies. Of the baseline's sampled answers, 17, 8 and 2 were at epochs that no poll saw.
+
+| | Baseline | New | Baseline | New | Baseline | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU seconds per million events | 5.52 | 2.13 | 4.41 | 1.96 | 5.37 | 1.94 |
+| Cores busy | 8.0 | 5.3 | 8.0 | 4.8 | 7.9 | 4.8 |
+| Million events a second | **1.44** | 2.50 | **1.81** | 2.47 | **1.48** | 2.50 |
+| Thousand queries a second | **6.5** | 50 | **9.2** | 50 | **0** | 50 |
+| Freshness p50/p99, ms | **37,151/37,887** | 246/387 | **28,239/30,015** | 232/380 | **34,847/35,839** | 234/363 |
+| Queries' p50, ms | missed | 2.85 | missed | 2.70 | missed | 2.65 |
+| Queries' p99, ms | **missed** | **11.58** | **missed** | 7.25 | **missed** | 7.29 |
+| Queries' p99.9, ms | missed | 17.7 | missed | 10.8 | missed | 12.7 |
+| Slowest audit, s | 7.6 | 1.0 | 7.5 | 0.7 | 6.3 | 0.7 |
+| Most memory, GiB | 11.6 | 12.6 | 13.3 | 12.6 | 12.1 | 12.7 |
+| Disk at the end, GiB | 2.3 | 10.2 | 2.6 | 10.1 | 2.3 | 10.1 |
+| Written, MB/s | 194 | 171 | 231 | 171 | 194 | 171 |
+| Ready after, s | 5.5 | 44.3 | 5.3 | 25.4 | 4.8 | 25.1 |
+| Fresh after the load began, s | **never** | 7 | **never** | 9 | **never** | 9 |
+| Waited, s; for the new build with its run beside Flink | 1.66 | 1.03 | 0.81 | 4.01 | 7.88 | 1.56 |
+
+The medians are 1.96 CPU seconds against 5.37, a ratio of 0.36. The baseline did not keep up, so its figure is for fewer events and far fewer queries.
+
+In both series the new build's first run on the fresh machine took 44 s to be ready, and missed the queries' limit of 10 ms. So did the first run of 0.5.0. The cause was not looked for.
+
+## Against Flink
+
+    bin/tidemark bench flink --events 30000000 --engine-cores 8 --warmup 15
+
+This ran bdd2f5c56 after each of its three runs above, on the same machine. Tidemark's tables had 12.1 million rows, which were all right, and every shard had three copies. Flink has [its best tuning](../flink-peer.md), and discards its output.
+
+| Run | Tidemark, events per CPU second | Flink | Ratio (goal: 10) | Tidemark's seconds | Flink's |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 895,790 | 81,290 | 11.02 | 4.9 | 47.1 |
+| 2 | 888,889 | 91,985 | **9.66** | 4.8 | 41.6 |
+| 3 | 934,579 | 86,658 | 10.78 | 4.6 | 44.7 |
+
+The goal holds in the median, and not in each run. Tidemark works through this backlog in under 5 s, so work that its store puts off for longer may not be counted. A longer backlog was not tried.
+
+## Not run
+
+The dashboards and the light load were not timed on this code. [Their last runs](main-job-after-0.5.0.md#with-the-dashboards-and-at-a-light-load) are of a0c6345b5.

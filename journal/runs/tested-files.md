@@ -74,4 +74,6 @@ These ran `bin/tidemark bench archive` with both changes, on three CPUs of a mac
 
 The archive took 0.80 to 1.28 of Kafka's time, and 0.95 in the median. Files were 1.8 to 3.1 times as fast, and 2.6 in the median. So both goals hold in the median, and not in each round. In the first row the broker shared the CPUs, which counts against Kafka. Twice the nodes and CPUs gave Kafka 2.0 times the rate, the archive 1.9 and files 1.6, but those runs were not made in turn. An earlier run of the second row was cut off before its check, and its one warm round took 8.14, 6.94, 2.88 and 3.97 s.
 
-**Nothing here shows more than two workers, or a quiet machine.** That takes `--events 1000000000` with `--nodes 3 --engine-cores 12`, and then `--nodes 6 --engine-cores 24`. One suspect there: each poll of a replay takes all partitions' positions several times, under the lock of `SourceReading`. That was 2% of the CPU time on three CPUs.
+On a quiet machine, [one run](final-figures.md#history) of b78b8770d with `--events 1000000000 --rounds 3 --nodes 3 --engine-cores 12` backfilled 300 million rows, and all answers were right. Its two warm rounds took 8.79 and 8.80 s from Kafka, 9.69 and 10.61 from the archive, 3.06 and 3.56 from files, and 3.70 and 3.78 from new files. So files meet their goal there, and the archive misses its own by 10 to 21%.
+
+**No long backfill shows more than three workers.** The run with `--nodes 6 --engine-cores 24` was cut off after 486 s, before its first figure. One suspect there: each poll of a replay takes all partitions' positions several times, under the lock of `SourceReading`. That was 2% of the CPU time on three CPUs.
