@@ -113,6 +113,25 @@ This ran bdd2f5c56 after each of its three runs above, on the same machine. Tide
 
 The goal holds in the median, and not in each run. Tidemark works through this backlog in under 5 s, so work that its store puts off for longer may not be counted. A longer backlog was not tried.
 
+## Fifteen minutes with a pin
+
+    bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000 \
+      --warmup 40 --seconds 900 --pin 600 --samples 0 --retention 60 --patience 240 --kafka-dir /dev/shm
+
+This ran once, on the product's final code (that of 71a3b8fbb), on another machine of family 25. **Its CPUs waited 968 s for their host in the run's 1,087 s,** where the finished runs above waited under 8. It checked 82,936,741 rows at two epochs, 94 audits and 94,117 answers. All were right, every shard had three copies, and no query was refused.
+
+| | |
+| --- | --- |
+| Start | Ready in 31.5 s, and fresh after 39 s of load |
+| CPU | 2.08 s per million events, and 5.2 cores |
+| Freshness, ms | p50 248, p99 492, p99.9 844, at worst 1,368. The lag was 263, 260 and 270 by thirds. |
+| Queries, ms | p50 2.88, p90 4.73, **p99 18.26**, p99.9 104.6, at worst 308 |
+| Memory, GiB | 14.5 before the pin, and 19.7 from its first minute to the end |
+| Disk, GiB | 10.3 to 10.8 before the pin, then 13.1 to 13.4 |
+| Audits | 1.2 s on average, and 2.9 s at worst |
+
+**The queries missed their limit.** Of 180 windows of 5 s, 114 had a p99 within 10 ms, and the median one had 8.5. Six had over 70 ms, around seconds 250 and 875. The host is the likely cause, but its waits were not sampled by window, so that is not shown. The run was not repeated.
+
 ## Not run
 
 The dashboards and the light load were not timed on this code. [Their last runs](main-job-after-0.5.0.md#with-the-dashboards-and-at-a-light-load) are of a0c6345b5.
