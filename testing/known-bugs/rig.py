@@ -371,7 +371,7 @@ class Rig:
         if "RELEASES" in os.environ:
             return Path(os.environ["RELEASES"]) / version / "bin/tidemark"
         clone = self.folder / version
-        commit = {"0.1.0": "d2c1bdf", "0.2.0": "14958fd2", "0.3.0": "e16c34f8a", "0.4.0": "5b9c50d9", "0.5.0": "cb1196576"}[version]
+        commit = {"0.1.0": "d2c1bdf", "0.2.0": "14958fd2", "0.3.0": "e16c34f8a", "0.4.0": "5b9c50d9", "0.5.0": "cb1196576", "0.6.0": "f71901b58"}[version]
         for command in (["git", "clone", "-q", "--no-checkout", ".", clone], ["git", "-C", clone, "checkout", "-q", commit], [clone / "bin/tidemark", "build"]):
             if self.spawn("build", command, env=WITHOUT_BUILD).wait():
                 raise OSError("cannot build the release: " + (self.folder / "build.log").read_text()[-300:])

@@ -2,6 +2,7 @@ package io.tidemark.upgrade;
 
 import static io.tidemark.upgrade.Release.V0_3;
 import static io.tidemark.upgrade.Release.V0_4;
+import static io.tidemark.upgrade.Release.V0_6;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.PhysicalGraph;
@@ -42,17 +43,21 @@ final class LaterDefects {
   }
 
   List<Defect> of(Relation relation) {
-    Stream<Defect> all =
-        switch (relation) {
-          case Relation.Source source when Upserts.feed(source) ->
-              bugsOf(source).stream().flatMap(bugs -> bugs.inRows().stream());
-          case Relation.View view when view.graph() != null ->
-              view.isSink() ? inSink(runningVersionOf(view)) : inView(view);
-          case Relation.PlainView _, Relation.SqlFunction _ when past.mayInclude(V0_4) ->
-              plans.inCallsOf((Relation.Derived) relation).stream();
-          default -> Stream.empty();
-        };
+    // Release 0.6.0 has marked what the earlier ones left, and users may have accepted that since.
+    Stream<Defect> all = past.last() == V0_6 ? Stream.empty() : beforeSixthRelease(relation);
     return all.distinct().toList();
+  }
+
+  private Stream<Defect> beforeSixthRelease(Relation relation) {
+    return switch (relation) {
+      case Relation.Source source when Upserts.feed(source) ->
+          bugsOf(source).stream().flatMap(bugs -> bugs.inRows().stream());
+      case Relation.View view when view.graph() != null ->
+          view.isSink() ? inSink(runningVersionOf(view)) : inView(view);
+      case Relation.PlainView _, Relation.SqlFunction _ when past.mayInclude(V0_4) ->
+          plans.inCallsOf((Relation.Derived) relation).stream();
+      default -> Stream.empty();
+    };
   }
 
   private Stream<Defect> inView(Relation.View view) {

@@ -23,7 +23,8 @@ record Past(Release first, Release last, boolean mayBeRestored) {
         switch (state.history().newestCatalog().clusterVersion()) {
           case 0 -> !isBackup && found == LogFormat.REQUESTS_OF_0_2 ? Release.V0_2 : Release.V0_3;
           case 1 -> Release.V0_4;
-          default -> Release.V0_5;
+          case 2 -> Release.V0_5;
+          default -> Release.V0_6;
         },
         !Objects.equals(lineage.originEpoch(), 0L));
   }

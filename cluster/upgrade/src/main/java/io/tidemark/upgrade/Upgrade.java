@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Migrates the coordinators' state of releases 0.1.0 to 0.5.0, from a folder or a backup. Each view
+ * Migrates the coordinators' state of releases 0.1.0 to 0.6.0, from a folder or a backup. Each view
  * gets its graph, and each relation the defects that those releases may have left in it.
  */
 public final class Upgrade implements Migration {
@@ -84,7 +84,9 @@ public final class Upgrade implements Migration {
     List<Catalog> repaired =
         stored.stream().map(catalog -> Definition.replaceAll(texts, catalog)).toList();
     return new CommitLogRecord.MarkDefects(
-        laterDefects(repaired, state.history().image().epochs(), past), texts);
+        laterDefects(repaired, state.history().image().epochs(), past),
+        texts,
+        OldDefaults.in(stored));
   }
 
   static SortedMap<RelationId, List<Defect>> laterDefects(

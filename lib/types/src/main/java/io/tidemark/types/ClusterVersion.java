@@ -8,12 +8,12 @@ package io.tidemark.types;
 public final class ClusterVersion {
   /**
    * A cluster below this is raised to it when this release first leads it. Up to 0.3.0 it was 0,
-   * 0.4.0 had 1, and 0.5.0 had 2.
+   * 0.4.0 had 1, 0.5.0 had 2, and 0.6.0 had 3.
    */
-  public static final int OLDEST = 3;
+  public static final int OLDEST = 4;
 
   /** That of a new cluster, and of any other after {@code ALTER CLUSTER FINALIZE UPGRADE}. */
-  public static final int NEWEST = 3;
+  public static final int NEWEST = 4;
 
   private ClusterVersion() {}
 

@@ -11,6 +11,7 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -32,6 +33,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -274,9 +276,14 @@ public final class ClusterState {
       }
       case CommitLogRecord.SettleSuspicions(var evidence) ->
           rewriteCatalogs(catalog -> Defect.settleAll(evidence, catalog));
-      case CommitLogRecord.MarkDefects(var defects, var repaired) -> {
+      case CommitLogRecord.MarkDefects(var defects, var repaired, var oldDefaults) -> {
         mark(id -> defects.getOrDefault(id, List.of()).stream());
         rewriteCatalogs(catalog -> Definition.replaceAll(repaired, catalog));
+        rewriteCatalogs(catalog ->
+            catalog.rewriting(relation ->
+                relation instanceof Relation.Source source
+                    ? source.withAbsent(oldDefaults.getOrDefault(source.id(), Map.of()))
+                    : relation));
       }
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {

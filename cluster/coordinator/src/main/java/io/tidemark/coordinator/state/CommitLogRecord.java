@@ -22,6 +22,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +94,15 @@ public sealed interface CommitLogRecord {
    */
   record FinishMigration(SortedMap<RelationId, Defect> defects) implements CommitLogRecord {}
 
-  /** Adds the defects that are found as the cluster version is raised to all catalogs. */
+  /**
+   * Adds the defects that are found as the cluster version is raised to all catalogs.
+   *
+   * @param oldDefaults options that each source gets, unless it has them
+   */
   record MarkDefects(
       SortedMap<RelationId, List<Defect>> defects,
-      SortedMap<RelationId, Definition.Repair> repaired)
+      SortedMap<RelationId, Definition.Repair> repaired,
+      SortedMap<RelationId, Map<String, String>> oldDefaults)
       implements CommitLogRecord {}
 
   /** Confirms or drops those of them that were suspicions. Only release 0.5.0 logged this. */

@@ -13,6 +13,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -169,6 +170,13 @@ public sealed interface Relation {
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
       return withOptions(newOptions).withPaused(nowPaused);
+    }
+
+    /** Returns it with those of some options that it lacks. */
+    public Source withAbsent(Map<String, String> more) {
+      Map<String, String> all = new LinkedHashMap<>(options);
+      more.forEach(all::putIfAbsent);
+      return with(all, paused);
     }
 
     public Source skipping(SourceGaps more) {
