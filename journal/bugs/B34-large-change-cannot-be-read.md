@@ -30,7 +30,11 @@ A query wraps its requests once (`EarlierRows`), and each replica picks the epoc
 and what the write does to them meanwhile fails no read. Any DDL ends that, since a replacement may keep a view's table under another layout.
 Subscriptions still wait, because they find a view's changes by its own epochs. Views of several tables that one write locks could follow, and were not built.
 
-**Left.** A view in a burst is behind, also once the write that caused it has committed. A view that also reads sources has no earlier epoch with the right rows.
+**Short bursts.** A burst of one epoch, as at the end of a backlog, refused one of the fault checker's requests now and then. Reads now wait for a burst as they do for sources that are apart,
+and so does a transaction's first query, since its later ones are tied to that epoch. The wait is bounded by the burst's age at the gateway (`BurstAges`), and not only by the statement's patience.
+Otherwise rows that expire for minutes would add 2 s to every transaction. A burst that has become a backlog is overload, and is refused at once. `AlignmentWaitsTest` and `BurstAgesTest` show this.
+
+**Left.** A view in a burst of over a second is behind, also once the write that caused it has committed. A view that also reads sources has no earlier epoch with the right rows.
 Nor can a prior version serve the script's burst. Its one-row write has been confirmed, so the view's old rows would contradict the table in the same query.
 
 **Test.** `ReadsBesideLargeWritesTest` and `ViewsBesideLargeWritesTest` in the simulation, and `LockedTablesTest`.

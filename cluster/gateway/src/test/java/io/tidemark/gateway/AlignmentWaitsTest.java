@@ -3,7 +3,9 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which statements wait while the sources of {@code notes} are apart. */
+/** Which statements wait while the sources of {@code notes} are apart, or it has a burst. */
 class AlignmentWaitsTest extends GatewayFixture {
   private static final String POINT_READ = "SELECT label FROM notes WHERE n = 1";
 
@@ -25,11 +27,35 @@ class AlignmentWaitsTest extends GatewayFixture {
         "BEGIN; SELECT * FROM numbers; TABLE notes"
       })
   void aReadWaitsForTheNextAlignedEpoch(String read) throws Exception {
+    waitsOut(new Skewed.Aligning(FakeCluster.NOTES.id(), "a is behind b"), read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        POINT_READ,
+        "SELECT count(*) FROM notes",
+        "BEGIN; SELECT * FROM numbers; TABLE notes"
+      })
+  void aReadWaitsForTheEndOfAShortBurst(String read) throws Exception {
+    waitsOut(new WorkLeft.Bursting(FakeCluster.NOTES.id(), 0, 1), read);
+  }
+
+  @Test
+  void aBurstThatHasBecomeABacklogIsNotWaitedFor() throws IOException {
+    RelationId view = FakeCluster.NOTES.id();
+    cluster.errors =
+        List.of(new WorkLeft.Bursting(view, 0, 1), new WorkLeft.Overloaded(view, 0, 1));
+    assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
+    assertThat(cluster.alignmentWaits).isEmpty();
+  }
+
+  private void waitsOut(RelationStatus status, String read) throws Exception {
     cluster.scanner = Runnable::run;
     // From now on a short one takes the short path.
     client.query(read);
     client.query("COMMIT");
-    skew(Skewed.Aligning::new);
+    cluster.errors = List.of(status);
 
     client.message('Q', read).send();
     until(() -> !cluster.alignmentWaits.isEmpty());

@@ -162,8 +162,8 @@ public interface Cluster {
   CompletableFuture<Void> waitForLsn(String source, long lsn);
 
   /**
-   * Completes once none of some views is aligning, for better or worse. Complete it to stop
-   * waiting.
+   * Completes once none of some views has a status that {@linkplain Snapshot#endsSoon ends soon},
+   * for better or worse. Complete it to stop waiting.
    */
   default CompletableFuture<Void> awaitAlignment(List<RelationId> views) {
     return new CompletableFuture<>();

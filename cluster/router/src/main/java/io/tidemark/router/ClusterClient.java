@@ -6,7 +6,6 @@ import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
-import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
@@ -281,8 +280,7 @@ public final class ClusterClient implements Cluster {
     return visibility.await(
         snapshot ->
             snapshot.errors().stream()
-                .noneMatch(
-                    error -> error instanceof Skewed.Aligning && views.contains(error.view())),
+                .noneMatch(error -> snapshot.endsSoon(error) && views.contains(error.view())),
         null);
   }
 
@@ -371,7 +369,7 @@ public final class ClusterClient implements Cluster {
 
   private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {
     lease.heard(heard.epoch());
-    return new EpochSnapshot(this, heard, feed.placement().shards().size());
+    return new EpochSnapshot(this, heard, feed.placement().shards().size(), feed.newest());
   }
 
   private void receive(NodeId coordinator, ToGateway message) {

@@ -8,6 +8,7 @@ import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ServingReplicas;
@@ -45,6 +46,7 @@ final class EpochSnapshot implements Snapshot {
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
   private final List<RelationStatus> errors;
+  private final BurstAges bursts;
   private final boolean isPinned;
   private final int shardCount;
   private final long heardNanos;
@@ -54,8 +56,15 @@ final class EpochSnapshot implements Snapshot {
   /** The time of day at {@code heardNanos}, by the clocks of other nodes. */
   private volatile long heardMillis;
 
-  EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()), false);
+  EpochSnapshot(
+      ClusterClient client, EpochFeed.Heard heard, int shardCount, @Nullable EpochSnapshot last) {
+    this(
+        client,
+        heard,
+        shardCount,
+        heard.epoch().readErrors(heard.catalog()),
+        last == null ? BurstAges.NONE : last.bursts,
+        false);
   }
 
   private EpochSnapshot(
@@ -63,6 +72,7 @@ final class EpochSnapshot implements Snapshot {
       EpochFeed.Heard heard,
       int shardCount,
       List<RelationStatus> errors,
+      BurstAges earlierBursts,
       boolean isPinned) {
     this.isPinned = isPinned;
     this.client = client;
@@ -79,6 +89,7 @@ final class EpochSnapshot implements Snapshot {
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();
     this.heardMillis = heard.epoch().wallMillis();
+    this.bursts = earlierBursts.then(errors, heardNanos);
   }
 
   /** Takes another node's time of day, for an epoch that was not new when it was heard. */
@@ -119,6 +130,12 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean endsSoon(RelationStatus status) {
+    return Snapshot.super.endsSoon(status)
+        && !(status instanceof WorkLeft.Bursting && bursts.isLong(status.view()));
+  }
+
+  @Override
   public boolean isTimeAhead() {
     return heard.epoch().isTimeAhead();
   }
@@ -143,7 +160,7 @@ final class EpochSnapshot implements Snapshot {
   public Snapshot underPin() {
     return errors.stream().noneMatch(RelationStatus::isRetryable) && !isTimeAhead()
         ? this
-        : new EpochSnapshot(client, heard, shardCount, errors, true);
+        : new EpochSnapshot(client, heard, shardCount, errors, bursts, true);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -35,6 +36,11 @@ public interface Snapshot extends ShardAccess {
 
   /** Returns the failures of views that exist at this epoch. Usually there are none. */
   List<RelationStatus> errors();
+
+  /** Returns whether one of those is expected to end so soon that reads had better wait. */
+  default boolean endsSoon(RelationStatus status) {
+    return status instanceof Skewed.Aligning || status instanceof WorkLeft.Bursting;
+  }
 
   /** Returns how far a relation's rows trail the sources that feed it, by now. */
   Duration staleness(RelationId relation);

@@ -191,7 +191,7 @@ public final class Planning implements AutoCloseable {
         && session.variables().current().readEpoch().isEmpty();
   }
 
-  /** Has the session wait, if the sources of a view that it needs will soon be in step again. */
+  /** Has the session wait, if a view that it needs can soon be read again. */
   private boolean awaitsAlignment() {
     List<RelationId> views = TableWaits.aligningFor(plan(), snapshot());
     Duration longest = TableWaits.LONGEST_CATCHING_UP;

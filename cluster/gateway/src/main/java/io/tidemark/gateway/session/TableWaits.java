@@ -44,10 +44,12 @@ public final class TableWaits {
         && (isLocked(plan, snapshot) || !aligningFor(plan, snapshot).isEmpty());
   }
 
-  /** Returns the published views whose sources are expected to be in step again soon. */
+  /**
+   * Returns the published views that are in a short burst, or whose sources will soon be in step.
+   */
   static List<RelationId> aligning(Snapshot snapshot) {
     return snapshot.errors().stream()
-        .filter(error -> error instanceof Skewed.Aligning)
+        .filter(snapshot::endsSoon)
         .map(RelationStatus::view)
         .filter(view -> !snapshot.catalog().get(view).building())
         .toList();
@@ -62,7 +64,7 @@ public final class TableWaits {
         snapshot.errors().stream()
             .filter(error -> !error.isLargeWrite() && stopsRead(error, plan, snapshot.catalog()))
             .toList();
-    return met.stream().allMatch(error -> error instanceof Skewed.Aligning)
+    return met.stream().allMatch(snapshot::endsSoon)
         ? met.stream().map(RelationStatus::view).toList()
         : List.of();
   }
