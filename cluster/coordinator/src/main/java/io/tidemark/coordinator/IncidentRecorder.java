@@ -1,6 +1,7 @@
 package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.epochs.EpochDriver;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Catalog;
@@ -179,7 +180,7 @@ final class IncidentRecorder {
       return stall;
     }
     ClusterReport.SourceReport report = sources.report(source);
-    if (report.error() != null || source.paused()) {
+    if (report.error() != null || SourceState.standstillOf(source, state) != null) {
       return new Cause(
           Evidence.STATE,
           "the source was "

@@ -145,6 +145,20 @@ class SkewTest {
   }
 
   @Test
+  void aReplacementThatAddsAStoppedSourceFails() {
+    cheques.breakReaders();
+    trade(3);
+
+    CompletableFuture<Void> replaced =
+        nodes.session(0).define(MOVES.formatted("wired", "SELECT 1 FROM moves"));
+    run(5);
+
+    assertThat(replaced).isCompletedExceptionally();
+    assertThat(replaced.exceptionNow()).hasMessageContaining("source cheques has stopped");
+    assertThat(nodes.query("SELECT n FROM wired")).containsExactly("40");
+  }
+
+  @Test
   void aNewVersionKeepsTheOptionUnlessItNamesIt() {
     nodes.runAndWait("ALTER MATERIALIZED VIEW moves SET (skew = 'allow', priority = 'critical')");
     nodes.runAndWait(MOVES.formatted("moves", BOTH + " WHERE payer > 0"));

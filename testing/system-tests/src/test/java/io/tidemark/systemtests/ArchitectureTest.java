@@ -17,6 +17,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.History;
+import io.tidemark.coordinator.sources.SourceState;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.server.node.Roles;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
@@ -149,6 +151,18 @@ class ArchitectureTest {
         .doNotBelongToAnyOf(History.class)
         .should()
         .callMethod(SourceMonitor.Found.class, "starts")
+        .check(CODE);
+  }
+
+  @Test
+  void onlySourceStateAsksWhetherASourceIsPaused() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidemark.coordinator..")
+        .and()
+        .doNotBelongToAnyOf(SourceState.class)
+        .should()
+        .callMethod(Relation.Source.class, "paused")
         .check(CODE);
   }
 

@@ -275,9 +275,7 @@ public final class Backfills {
       boolean isReady =
           views.stream().allMatch(view -> isBuilt(build, view, epoch))
               // A handover holds sources back, so they could not reach further goals.
-              && (handovers.hasBegun(build)
-                  || (haveDrained(catalog, views, epoch)
-                      && addsNoSkew(catalog, build, views, epoch)));
+              && (handovers.hasBegun(build) || hasAllOfSources(catalog, build, views, epoch));
       if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
@@ -421,17 +419,39 @@ public final class Backfills {
         .filter(starts -> !starts.awaitsCommit() && !starts.awaitsArchive());
   }
 
-  /** A switch must not take a view from its readers, as it would for a new source that trails. */
-  private static boolean addsNoSkew(
+  /** Returns whether a build need not wait for its sources, and fails it if it would in vain. */
+  private boolean hasAllOfSources(
       Catalog catalog, Build build, List<RelationId> views, CommittedEpoch epoch) {
-    if (epoch.knownSkews().isEmpty()) {
-      return true;
+    Readiness all = new Readiness.Ready();
+    // Each view is asked, so that their rounds run side by side.
+    for (RelationId view : views) {
+      Readiness own =
+          requireNonNull(started.get(view))
+              .firstRead
+              .check(catalog, view, epoch)
+              .and(addedSkew(catalog, build, view, epoch));
+      if (own instanceof Readiness.WaitsFor(RelationId source)) {
+        buildSources
+            .whyInVain((Relation.Source) catalog.get(source))
+            .ifPresent(reason -> fail(view, reason));
+      }
+      all = all.and(own);
     }
-    return views.stream()
-        .allMatch(view ->
-            build.predecessorOf(view).stream()
-                .allMatch(old ->
-                    skewsUnder(old, catalog, epoch).containsAll(skewsUnder(view, catalog, epoch))));
+    return all instanceof Readiness.Ready;
+  }
+
+  /** A switch must not take a view from its readers, as it would for a new source that trails. */
+  private static Readiness addedSkew(
+      Catalog catalog, Build build, RelationId view, CommittedEpoch epoch) {
+    RelationId old = build.predecessorOf(view).orElse(null);
+    if (old == null || epoch.knownSkews().isEmpty()) {
+      return new Readiness.Ready();
+    }
+    List<List<RelationId>> before = skewsUnder(old, catalog, epoch);
+    return skewsUnder(view, catalog, epoch).stream()
+        .filter(pair -> !before.contains(pair))
+        .<Readiness>map(pair -> new Readiness.WaitsFor(pair.getFirst()))
+        .reduce(new Readiness.Ready(), Readiness::and);
   }
 
   /** Returns the pairs of sources that keep a view from being read. */
@@ -445,15 +465,6 @@ public final class Backfills {
                 .flatMap(skew ->
                     skew.aheadIn(under, catalog).map(other -> List.of(skew.source(), other))))
         .toList();
-  }
-
-  /** Each view is asked, so that their rounds run side by side. */
-  private boolean haveDrained(Catalog catalog, List<RelationId> views, CommittedEpoch epoch) {
-    boolean all = true;
-    for (RelationId view : views) {
-      all &= requireNonNull(started.get(view)).firstRead.isDone(catalog, view, epoch);
-    }
-    return all;
   }
 
   static boolean isReplayed(Catalog catalog, RelationId input) {

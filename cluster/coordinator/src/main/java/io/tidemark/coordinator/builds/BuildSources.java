@@ -3,6 +3,7 @@ package io.tidemark.coordinator.builds;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.Build;
@@ -59,13 +60,14 @@ final class BuildSources {
       if (stopped != null && (isFirstReader || (own != null && stopped.event() == null))) {
         return Optional.of("source %s has stopped: %s".formatted(source.name(), stopped.message()));
       }
-      if ((source.paused() || stopped != null)
+      SourceState standstill = SourceState.standstillOf(source, state);
+      if (standstill != null
           && own != null
           && live != null
           && !Offsets.behind(live.offsets(), own).isEmpty()) {
         return Optional.of(
             "source %s %s, and events that it has not read are gone; resume it first"
-                .formatted(source.name(), source.paused() ? "is paused" : "has stopped"));
+                .formatted(source.name(), standstill.predicate()));
       }
       // Another first view may have had the source go on without them.
       if (Upserts.feed(source)
@@ -186,11 +188,31 @@ final class BuildSources {
         && (progress == null || Arrays.equals(progress.offsets(), progress.origins()));
   }
 
-  /** A view is whole without the events of a paused source, or of a log that is yet to be made. */
+  /** Returns why a build that waits for a source would do so until an operator acts. */
+  Optional<String> whyInVain(Relation.Source source) {
+    SourceState standstill = SourceState.standstillOf(source, state);
+    if (standstill != null) {
+      return Optional.of(standstill.describe(source));
+    }
+    // Where the store answers and a file still cannot be read, no outage is about to end.
+    return watch.listing(source.id()) != null
+            && watch.found(source.id()) != null
+            && watch.isDown(source.id())
+        ? Optional.of(unreachable(source))
+        : Optional.empty();
+  }
+
+  /** Returns whether a view is whole with what a source has read, as its other views are. */
+  boolean isExcused(Relation.Source source) {
+    SourceState standstill = SourceState.standstillOf(source, state);
+    return standstill instanceof SourceState.Paused || standstill instanceof SourceState.Stopped;
+  }
+
+  /** A view is whole without the events of a log that is yet to be made. */
   boolean mustBeDrained(
       Catalog catalog, Relation.Source source, @Nullable SourceProgress progress) {
     return (!catalog.hasPublishedReader(source.id()) || watch.listing(source.id()) != null)
-        && !source.paused()
+        && !isExcused(source)
         && !(progress == null
             && watch.finding(source.id()) instanceof SourceMonitor.Unreachable silent
             && silent.logIsMissing());
@@ -198,11 +220,7 @@ final class BuildSources {
 
   private String unreachable(Relation.Source source) {
     return "source %s cannot be read, so the view would lack its events: %s"
-        .formatted(
-            source.name(),
-            watch.finding(source.id()) instanceof SourceMonitor.Unreachable(String reason, _)
-                ? reason
-                : watch.obstacle(source.id()));
+        .formatted(source.name(), watch.whyUnreachable(source.id()));
   }
 
   /** Without a published reader, only the log can say how much a new view has to take in. */

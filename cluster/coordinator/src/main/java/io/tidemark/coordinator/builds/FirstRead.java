@@ -36,14 +36,14 @@ final class FirstRead {
     goalsSetNanos = clock.nanos();
   }
 
-  boolean isDone(Catalog catalog, RelationId view, CommittedEpoch epoch) {
+  Readiness check(Catalog catalog, RelationId view, CommittedEpoch epoch) {
     for (RelationId source : BuildSources.sourcesOf(catalog, (Relation.View) catalog.get(view))) {
       if (!goals.containsKey(source)
           && buildSources.mustBeDrained(
               catalog, (Relation.Source) catalog.get(source), epoch.sources().get(source))) {
         SourceMonitor.Found found = watch.found(source);
         if (found == null) {
-          return false;
+          return new Readiness.WaitsFor(source);
         }
         goals.put(source, found.ends());
         lastRound += History.of(found).size();
@@ -51,14 +51,18 @@ final class FirstRead {
     }
     for (Map.Entry<RelationId, long[]> goal : goals.entrySet()) {
       SourceProgress progress = epoch.sources().get(goal.getKey());
-      if (!((Relation.Source) catalog.get(goal.getKey())).paused()
+      if (!buildSources.isExcused((Relation.Source) catalog.get(goal.getKey()))
           && (progress == null || !Offsets.behind(progress.offsets(), goal.getValue()).isEmpty())) {
-        return false;
+        return new Readiness.WaitsFor(goal.getKey());
       }
     }
-    // It goes on to what has come meanwhile only for as long as it gains ground quickly.
+    return beginsRound() ? new Readiness.Unfinished() : new Readiness.Ready();
+  }
+
+  /** It goes on to what has come meanwhile only for as long as it gains ground quickly. */
+  private boolean beginsRound() {
     if (goals.isEmpty() || clock.nanos() - goalsSetNanos < CLOSE_ENOUGH_NANOS) {
-      return true;
+      return false;
     }
     long nextRound = 0;
     for (Map.Entry<RelationId, long[]> goal : goals.entrySet()) {
@@ -66,12 +70,12 @@ final class FirstRead {
       nextRound += found == null ? 0 : Offsets.total(found.ends()) - Offsets.total(goal.getValue());
     }
     if (nextRound <= 0 || nextRound > lastRound * 3 / 4) {
-      return true;
+      return false;
     }
     lastRound = nextRound;
     goals.replaceAll((source, old) ->
         watch.finding(source) instanceof SourceMonitor.Found found ? found.ends() : old);
     goalsSetNanos = clock.nanos();
-    return false;
+    return true;
   }
 }

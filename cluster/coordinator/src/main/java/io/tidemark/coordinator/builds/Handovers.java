@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.sources.TruncationChecks.Answer;
 import io.tidemark.coordinator.sources.TruncationChecks.Move;
@@ -207,7 +208,7 @@ final class Handovers {
   }
 
   private boolean stands(Catalog catalog, RelationId source) {
-    return ((Relation.Source) catalog.get(source)).paused() || state.whyStopped(source) != null;
+    return SourceState.standstillOf((Relation.Source) catalog.get(source), state) != null;
   }
 
   /** Says why a new source may not have read every record. Kafka does not tell what one held. */
@@ -238,14 +239,14 @@ final class Handovers {
         state.whyStopped(move.from()) != null
             && log != null
             && !Offsets.behind(log.ends(), needed).isEmpty();
-    boolean stands = stands(catalog, move.to());
+    SourceState standstill = SourceState.standstillOf(source, state);
     return Optional.of(
             "source %s %s before events that source %s has read"
                 .formatted(
                     source.name(),
-                    isCutShort ? "ends" : source.paused() ? "is paused" : "has stopped",
+                    isCutShort || standstill == null ? "ends" : standstill.predicate(),
                     catalog.get(move.from()).name()))
-        .filter(_ -> (isCutShort || stands) && Handover.isBehind(move, epoch, epoch));
+        .filter(_ -> (isCutShort || standstill != null) && Handover.isBehind(move, epoch, epoch));
   }
 
   /** Returns why a source that has all the events is not going to close the old one's rows. */

@@ -6,6 +6,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.ReadingChanges;
 import io.tidemark.coordinator.sources.RejectionLists;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.ViewCuts;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
@@ -108,12 +109,13 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
   }
 
   /**
-   * Returns why a view would wait for events that a paused source has read and its log has lost.
+   * Returns why a view would wait for events that a source which stands has read and its log has
+   * lost.
    */
   Optional<String> truncation(Relation.View view) {
     return view.backfills().stream()
-        .filter(
-            id -> Backfills.isReplayed(catalog, id) && ((Relation.Source) catalog.get(id)).paused())
+        .filter(id -> Backfills.isReplayed(catalog, id))
+        .filter(id -> SourceState.standstillAt(epoch, (Relation.Source) catalog.get(id)) != null)
         .filter(id -> {
           SourceProgress read = epoch.sources().get(id);
           return read != null && read.connector().isTruncated();

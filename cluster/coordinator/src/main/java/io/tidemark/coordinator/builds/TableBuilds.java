@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.builds;
 
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
@@ -28,14 +28,10 @@ final class TableBuilds {
       Relation.Source source =
           catalog.stream(((Relation.SourceTable) catalog.get(table)).source()).source();
       SourceProgress progress = epoch.sources().get(source.id());
-      String stopped = epoch.stoppedSources().get(source.id());
+      SourceState standstill = SourceState.standstillAt(epoch, source);
       String refusal = progress == null ? null : progress.connector().whyRefused(table);
-      if (stopped != null) {
-        refusal =
-            "source %s has stopped: %s"
-                .formatted(source.name(), SourceFailure.fromStored(stopped).message());
-      } else if (source.paused()) {
-        refusal = "source %s is paused; resume it first".formatted(source.name());
+      if (standstill != null) {
+        refusal = standstill.describe(source);
       }
       if (refusal != null) {
         fail.accept(table, refusal);

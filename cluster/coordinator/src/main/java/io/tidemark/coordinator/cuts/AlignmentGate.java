@@ -19,7 +19,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ public final class AlignmentGate {
 
   private final Clock clock;
   private final CutTaker taker;
-  private final Predicate<RelationId> isUnreachable;
+  private final Causes causes;
 
   private CommittedEpoch previous;
 
@@ -55,16 +54,18 @@ public final class AlignmentGate {
   /** Moments up to this one may be of another leader's clock, or of one that has since fallen. */
   private long doubtedMillis;
 
+  /** Tells why a source would be behind in an epoch that has this catalog. */
+  @FunctionalInterface
+  public interface Causes {
+    Skew.Cause at(CommittedEpoch epoch, Catalog catalog, RelationId source);
+  }
+
   /** Goes on from a commit with its catalog. */
   public AlignmentGate(
-      Clock clock,
-      CutTaker taker,
-      Predicate<RelationId> isUnreachable,
-      CommittedEpoch latest,
-      Catalog catalog) {
+      Clock clock, CutTaker taker, Causes causes, CommittedEpoch latest, Catalog catalog) {
     this.clock = clock;
     this.taker = taker;
-    this.isUnreachable = isUnreachable;
+    this.causes = causes;
     previous = latest;
     partners = partnersIn(catalog);
   }
@@ -147,11 +148,11 @@ public final class AlignmentGate {
               other, Math.min(epoch.timeMicros(), before.getOrDefault(other, Long.MAX_VALUE)));
         }
       }
-      Skew.Cause cause =
-          isStopped
-              ? Skew.Cause.STOPPED
-              : isUnreachable.test(source) ? Skew.Cause.UNREACHABLE : Skew.Cause.BACKLOG;
-      return ahead.isEmpty() ? null : new Skew(source, cause, ahead);
+      return ahead.isEmpty() ? null : new Skew(source, causeOf(source), ahead);
+    }
+
+    private Skew.Cause causeOf(RelationId source) {
+      return causes.at(epoch, catalog, source);
     }
 
     private long holdingCutOf(RelationId source) {
@@ -171,23 +172,23 @@ public final class AlignmentGate {
               <= toleratedMillis * 1_000_000;
     }
 
-    /** The time that a pause has lasted does not count against the patience of reads. */
+    /** The time that a pause or a stop has lasted does not count against the patience of reads. */
     private SortedMap<RelationId, Long> aheadBefore(RelationId source) {
       SortedMap<RelationId, Long> ahead = new TreeMap<>();
       previous.knownSkews().stream()
           .filter(skew -> skew.source().equals(source))
           .forEach(skew -> ahead.putAll(skew.ahead()));
-      if (isPaused(source)) {
+      if (isAtStandstill(source)) {
         ahead.replaceAll((_, _) -> epoch.timeMicros());
       }
       return ahead;
     }
 
-    /** Of a pair that has no skew in the epoch before. One that is paused cannot get ahead. */
+    /** Of a pair that has no skew in the epoch before. One that is not read cannot get ahead. */
     private boolean staysInStep(RelationId source, RelationId other) {
       return partners.getOrDefault(source, new TreeSet<>()).contains(other)
           && stands(other)
-          && (stands(source) || isPaused(other));
+          && (stands(source) || isAtStandstill(other));
     }
 
     private boolean stands(RelationId source) {
@@ -196,8 +197,8 @@ public final class AlignmentGate {
       return before != null && now != null && Arrays.equals(before.offsets(), now.offsets());
     }
 
-    private boolean isPaused(RelationId source) {
-      return catalog.get(source) instanceof Relation.Source relation && relation.paused();
+    private boolean isAtStandstill(RelationId source) {
+      return causeOf(source) == Skew.Cause.STOPPED;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.coordinator.pacing.Backpressure;
 import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -62,8 +63,7 @@ public final class EarlyWarmUps {
       SourceProgress progress = latest.sources().get(source.id());
       if (progress != null
           && catalog.hasPublishedReader(source.id())
-          && !source.paused()
-          && state.whyStopped(source.id()) == null
+          && SourceState.standstillOf(source, state) == null
           && !backpressure.holds(source.id())) {
         feeds.add(
             new EpochPlan.Feed(

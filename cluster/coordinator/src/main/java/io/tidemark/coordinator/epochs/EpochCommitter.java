@@ -4,6 +4,7 @@ import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
 import io.tidemark.coordinator.cuts.AlignmentGate;
 import io.tidemark.coordinator.cuts.CutTaker;
+import io.tidemark.coordinator.pacing.SourceStates;
 import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.PinLimits;
@@ -70,8 +71,15 @@ final class EpochCommitter {
     proposed = state.history().latest();
     Catalog catalog = state.history().catalogOf(proposed);
     priorVersions = new PriorVersions(proposed, catalog);
-    halfTransactions = new HalfTransactions(proposed, catalog, watch::isUnreachable);
-    gate = new AlignmentGate(clock, cutTaker, watch::isUnreachable, proposed, catalog);
+    SourceStates states = new SourceStates(state, watch, workers);
+    halfTransactions = new HalfTransactions(proposed, catalog, states);
+    gate =
+        new AlignmentGate(
+            clock,
+            cutTaker,
+            (epoch, its, source) -> states.at(epoch, its, source).asCause(),
+            proposed,
+            catalog);
   }
 
   /** Returns the latest epoch whose commit is in the log or on its way there. */

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -20,19 +21,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /**
  * Hides the epochs at which a stream's tables are {@link HalfApplied}. Queries read the last epoch
  * at which they were whole, and so do those of the views that have no other input.
  */
 final class HalfTransactions {
-  private final Predicate<RelationId> isUnreachable;
+  private final SourceState.AtEpoch states;
   private CommittedEpoch previous;
   private Catalog previousCatalog;
 
-  HalfTransactions(CommittedEpoch latest, Catalog catalog, Predicate<RelationId> isUnreachable) {
-    this.isUnreachable = isUnreachable;
+  HalfTransactions(CommittedEpoch latest, Catalog catalog, SourceState.AtEpoch states) {
+    this.states = states;
     previous = latest;
     previousCatalog = catalog;
   }
@@ -87,10 +87,7 @@ final class HalfTransactions {
     long wholeOffset = earlier.isEmpty() ? before.offsets()[0] : earlier.getFirst().wholeOffset();
     long wholeMillis =
         earlier.isEmpty() ? before.currentMillis() : earlier.getFirst().wholeMillis();
-    boolean isMoving =
-        !catalog.stream(stream).source().paused()
-            && !commit.stoppedSources().containsKey(stream)
-            && !isUnreachable.test(stream);
+    boolean isMoving = states.at(commit, catalog, stream) instanceof SourceState.Reading;
     return catalog.withDependents(stream).stream()
         .filter(HalfTransactions::isQueried)
         .map(each ->
@@ -106,7 +103,7 @@ final class HalfTransactions {
 
   /** Returns the relations that could be read then, and that nothing but the stream changes. */
   private Map<RelationId, PriorVersion> versionsInPrevious(RelationId stream) {
-    RelationStates states =
+    RelationStates before =
         new RelationStates(previousCatalog, previous.readErrors(previousCatalog));
     SourceProgress progress = previous.sources().get(stream);
     Set<RelationId> whole = new HashSet<>();
@@ -115,7 +112,7 @@ final class HalfTransactions {
           relation instanceof Relation.View view
               ? !view.building() && whole.containsAll(view.reads()) && !Rels.usesNow(view.plan())
               : progress != null && progress.connector().hasRowsOf(relation.id());
-      if (isWhole && states.isLive(relation.id())) {
+      if (isWhole && before.isLive(relation.id())) {
         whole.add(relation.id());
       }
     }

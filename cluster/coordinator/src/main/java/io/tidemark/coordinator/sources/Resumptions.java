@@ -150,9 +150,7 @@ public final class Resumptions {
           };
       if (changed.id().equals(source.id())) {
         source =
-            source
-                .with(changed.options(), source.paused())
-                .widened(changed.columns(), changed.defaults());
+            source.withOptions(changed.options()).widened(changed.columns(), changed.defaults());
       }
     }
     return source;
@@ -201,7 +199,7 @@ public final class Resumptions {
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), WayOn.inOtherTopic(source.name())));
     }
-    if (!source.paused() && state.whyStopped(source.id()) == null) {
+    if (SourceState.standstillOf(source, state) == null) {
       return GO_ON;
     }
     long[] offsets = source.gaps().past(progress.offsets());
@@ -241,7 +239,7 @@ public final class Resumptions {
     Relation.Source committed = (Relation.Source) state.history().newestCatalog().get(source.id());
     boolean isStopped = state.whyStopped(source.id()) != null;
     boolean isRedirected = !committed.options().equals(source.options());
-    if (isRedirected && !isStopped && !committed.paused()) {
+    if (isRedirected && SourceState.standstillOf(committed, state) == null) {
       return new Refuse(
           "source %s may still be reading, so commit its new options before the RESUME"
               .formatted(source.name()));

@@ -377,6 +377,15 @@ public final class SourceWatch implements AutoCloseable {
             && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());
   }
 
+  /**
+   * Returns what keeps a source that {@linkplain #isUnreachable is unreachable} from being read.
+   */
+  public String whyUnreachable(RelationId source) {
+    return finding(source) instanceof SourceMonitor.Unreachable(String reason, _)
+        ? reason
+        : obstacles.getOrDefault(source, "it gives no answer");
+  }
+
   /** Returns whether the source has been unreachable, without a break, for too long to wait on. */
   public boolean isDown(RelationId source) {
     return isDownFor(source, OUTAGE);

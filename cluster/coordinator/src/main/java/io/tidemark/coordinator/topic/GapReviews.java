@@ -5,6 +5,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.topic.OpenGaps;
 import io.tidemark.connectors.topic.TopicKeeper;
 import io.tidemark.coordinator.sources.History;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -123,7 +124,7 @@ public final class GapReviews implements AutoCloseable {
   }
 
   private boolean isRead(Relation.Source source) {
-    return !source.paused() && state.whyStopped(source.id()) == null;
+    return SourceState.standstillOf(source, state) == null;
   }
 
   private boolean cancelIfMoot(Review review) {

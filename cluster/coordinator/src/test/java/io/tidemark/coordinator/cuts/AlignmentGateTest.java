@@ -190,7 +190,7 @@ class AlignmentGateTest {
   }
 
   private AlignmentGate gateFrom(CommittedEpoch latest) {
-    return new AlignmentGate(clock, taker, _ -> false, latest, CATALOG);
+    return new AlignmentGate(clock, taker, (_, _, _) -> Skew.Cause.BACKLOG, latest, CATALOG);
   }
 
   private List<RelationId> trailing(long ofA, long ofB) {
