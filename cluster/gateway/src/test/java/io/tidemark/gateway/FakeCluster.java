@@ -302,6 +302,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public CompletableFuture<byte[]> backupPage(int shard, byte[] position) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public byte[] origin() {
       throw new UnsupportedOperationException();
     }

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
@@ -19,6 +21,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,10 +117,31 @@ public record CommittedEpoch(
         catalog.suspended());
   }
 
+  /**
+   * Returns the earlier epochs whose rows it shows for the relations that have half an upstream
+   * transaction. Their source may never send the rest, so a backup keeps those rows too.
+   */
+  public Map<RelationId, Long> wholeEpochs() {
+    return TableLock.priorEpochsIn(errors.stream().filter(HalfApplied.class::isInstance).toList());
+  }
+
+  /** Returns how a stream stood in the rows that this shows, if those are not its newest. */
+  public Optional<HalfApplied> halfOf(RelationId stream) {
+    return RelationStatus.all(HalfApplied.class, errors)
+        .filter(each -> each.stream().equals(stream))
+        .findFirst();
+  }
+
+  /** Returns a source's offsets in the rows that this shows. */
+  public long[] shownOffsets(RelationId source) {
+    return halfOf(source)
+        .map(half -> new long[] {half.wholeOffset()})
+        .orElse(requireNonNull(sources.get(source)).offsets());
+  }
+
   /** What half a transaction has done to a relation is nothing to those who read it earlier. */
   private Stream<RelationStatus> ownErrors() {
-    Map<RelationId, Long> readEarlier =
-        TableLock.priorEpochsIn(errors.stream().filter(HalfApplied.class::isInstance).toList());
+    Map<RelationId, Long> readEarlier = wholeEpochs();
     return errors.stream()
         .filter(each -> each instanceof HalfApplied || !readEarlier.containsKey(each.view()));
   }

@@ -13,6 +13,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.query.BackupPages;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
 import io.tidemark.runtime.codec.Codec;
@@ -253,6 +254,12 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public CompletableFuture<byte[]> backupPage(int shard, byte[] position) {
+    Map<TableId, Long> earlier = BackupPages.tablesOf(heard.epoch().wholeEpochs(), catalog());
+    return read(shard, BackupPages.request(position, earlier), true);
+  }
+
+  @Override
   public Hold hold() {
     return client.hold(epoch());
   }
@@ -375,15 +382,16 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public boolean contains(String source, int partition, long offset) {
-    RelationId id = source(source).id();
+    return contains(source(source).id(), partition, offset);
+  }
+
+  boolean contains(RelationId id, int partition, long offset) {
     if (partition < 0) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "there is no partition " + partition);
     }
-    SourceProgress progress = heard.epoch().sources().get(id);
-    return progress != null
-        && partition < progress.offsets().length
-        && progress.offsets()[partition] > offset;
+    long[] offsets = sources().containsKey(id) ? heard.epoch().shownOffsets(id) : new long[0];
+    return partition < offsets.length && offsets[partition] > offset;
   }
 
   Relation.Source source(String name) {

@@ -33,7 +33,7 @@ final class OffsetWait {
   private final Loop loop;
   private final Clock clock;
   private final long startedNanos;
-  private final String source;
+  private final AwaitedSource awaited;
   private final int partition;
   private final long offset;
   private boolean awaitsSign;
@@ -62,7 +62,7 @@ final class OffsetWait {
     this.loop = loop;
     this.clock = clock;
     this.startedNanos = clock.nanos() - age.toNanos();
-    this.source = source;
+    awaited = new AwaitedSource(source);
     this.partition = partition;
     this.offset = offset;
   }
@@ -83,17 +83,18 @@ final class OffsetWait {
   }
 
   private boolean isOver(EpochSnapshot epoch) {
-    if (SlotOptions.areIn(epoch.source(source))) {
+    Relation.Source read = awaited.in(epoch);
+    String source = read.name();
+    if (SlotOptions.areIn(read)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "source \"%s\" reads PostgreSQL; use wait_for_lsn()".formatted(source));
     }
     placeCall(epoch);
-    if (!epoch.contains(source, partition, offset)) {
-      requireRunning(epoch);
+    if (!epoch.contains(read.id(), partition, offset)) {
+      requireRunning(read, epoch);
       return false;
     }
-    Relation.Source read = epoch.source(source);
     String stopped = epoch.committed().stoppedSources().get(read.id());
     if (stopped != null) {
       throw new SqlException(
@@ -132,13 +133,13 @@ final class OffsetWait {
   }
 
   /** An epoch that began before the call may not know of a RESUME that came before it. */
-  private void requireRunning(EpochSnapshot epoch) {
-    String stopped = epoch.committed().stoppedSources().get(epoch.source(source).id());
+  private void requireRunning(Relation.Source source, EpochSnapshot epoch) {
+    String stopped = epoch.committed().stoppedSources().get(source.id());
     if (stopped != null && epoch.committed().timeMicros() / 1000 > calledMillis) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped before that offset: %s"
-              .formatted(source, SourceFailure.fromStored(stopped).message()));
+              .formatted(source.name(), SourceFailure.fromStored(stopped).message()));
     }
   }
 

@@ -4,15 +4,16 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
 import io.tidemark.plan.upstream.SlotOptions;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Loop;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -25,15 +26,16 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
 
   /** Completes once later queries see all transactions before a position. Cancel it to stop. */
   CompletableFuture<Void> forLsn(String name, long lsn) {
+    AwaitedSource awaited = new AwaitedSource(name);
     return await(epoch -> {
-      Relation.Source source = epoch.source(name);
+      Relation.Source source = awaited.in(epoch);
       if (!SlotOptions.areIn(source)) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a PostgreSQL source".formatted(name));
       }
       // What it has read may be of another server than the position.
       requireRunning(source, epoch);
-      return isVisible(source, lsn, epoch);
+      return isVisible(source, lsn, epoch.committed());
     });
   }
 
@@ -73,7 +75,7 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
                   .mapToLong(SlotState.CopiedTable::since)
                   .min()
                   .orElse(0),
-              epoch);
+              epoch.committed());
         });
     if (isFirst) {
       loop.execute(() -> loop.schedule(FOR_FIRST_SLOT, () -> result.complete(null)));
@@ -87,16 +89,12 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
     return result;
   }
 
-  static boolean isVisible(Relation.Source source, long lsn, EpochSnapshot epoch) {
+  static boolean isVisible(Relation.Source source, long lsn, CommittedEpoch epoch) {
     SlotState state = SlotState.of(epoch.sources().get(source.id()));
-    long wholeOffset =
-        RelationStatus.all(HalfApplied.class, epoch.committed().errors())
-            .filter(each -> each.stream().equals(source.id()))
-            .mapToLong(HalfApplied::wholeOffset)
-            .findAny()
-            .orElse(state.offset());
-    return state.snapshot() == SlotOptions.of(source).snapshot()
-        && wholeOffset - state.shift() >= lsn;
+    Optional<HalfApplied> half = epoch.halfOf(source.id());
+    return half.map(HalfApplied::wholeSnapshot).orElse(state.snapshot())
+            == SlotOptions.of(source).snapshot()
+        && half.map(HalfApplied::wholeOffset).orElse(state.offset()) - state.shift() >= lsn;
   }
 
   private static void requireRunning(Relation.Source source, EpochSnapshot epoch) {

@@ -5,6 +5,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.plan.state.WorkLeft;
+import io.tidemark.query.BackupPages;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -60,11 +61,15 @@ public interface Snapshot extends ShardAccess {
 
   /**
    * Does the same for what a backup or a subscription needs of its pin. Neither is held up by views
-   * that it need not read: those that have been left behind, and those whose sources are apart.
+   * that it need not read: those that have been left behind, those whose sources are apart, and
+   * those whose source stands still inside a transaction.
    */
   default Optional<SqlException> whyCriticalAreUnfinished() {
     List<RelationStatus> work =
-        errors().stream().filter(error -> !(error instanceof Skewed)).toList();
+        errors().stream()
+            .filter(error -> !(error instanceof Skewed))
+            .filter(error -> error.passes() || !error.isBehind())
+            .toList();
     return new UnfinishedRelations(catalog(), work, catalog()::isCritical).first(isPinned());
   }
 
@@ -92,6 +97,9 @@ public interface Snapshot extends ShardAccess {
 
   /** Returns, encoded, what a new cluster's coordinators need to go on from this epoch. */
   byte[] origin();
+
+  /** Returns the one of a shard's {@link BackupPages} that lies at a position. */
+  CompletableFuture<byte[]> backupPage(int shard, byte[] position);
 
   /** Returns whether a serving node has heard of this epoch, but its replicas still lack it. */
   default boolean awaitsReplicas() {

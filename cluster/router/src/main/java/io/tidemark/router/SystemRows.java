@@ -65,13 +65,15 @@ final class SystemRows {
     List<@Nullable Object[]> rows = new ArrayList<>();
     epoch
         .sources()
-        .forEach((source, progress) -> {
+        .keySet()
+        .forEach(source -> {
           if (catalog.get(source).building()) {
             return;
           }
           String name = catalog.get(source).name();
-          for (int partition = 0; partition < progress.offsets().length; partition++) {
-            rows.add(row(name, partition, progress.offsets()[partition]));
+          long[] offsets = epoch.shownOffsets(source);
+          for (int partition = 0; partition < offsets.length; partition++) {
+            rows.add(row(name, partition, offsets[partition]));
           }
         });
     return batch(SystemRelations.SOURCE_OFFSETS, rows);

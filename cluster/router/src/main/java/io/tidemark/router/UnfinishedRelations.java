@@ -43,7 +43,10 @@ final class UnfinishedRelations {
   /** Returns the error that a read of one of them gets. */
   Optional<SqlException> first(boolean isPinned) {
     return errors.stream()
-        .filter(error -> error.passes() && affectedBy(error).anyMatch(this::isAwaited))
+        // Each view over a half-applied relation has a status of its own.
+        .filter(
+            error -> !(error instanceof RelationStatus.HalfApplied half && half.prior() != null))
+        .filter(error -> error.isBehind() && affectedBy(error).anyMatch(this::isAwaited))
         .map(error -> error.in(catalog.get(error.view()).name(), isPinned))
         .findFirst();
   }

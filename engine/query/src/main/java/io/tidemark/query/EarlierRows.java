@@ -28,16 +28,26 @@ public record EarlierRows(ShardAccess later, Map<TableId, Long> epochs) implemen
 
   /** Reads the head of a request, and returns what it makes of a replica's reader. */
   public static UnaryOperator<ShardReader> readFrom(WireReader in) {
+    Map<TableId, Long> epochs = readEpochs(in);
+    return shard -> EarlierReader.of(shard, epochs);
+  }
+
+  static Map<TableId, Long> readEpochs(WireReader in) {
     Map<TableId, Long> epochs = new HashMap<>();
     for (int count = in.readInt(); count > 0; count--) {
       epochs.put(in.readTable(), in.readLong());
     }
-    return shard -> EarlierReader.of(shard, epochs);
+    return epochs;
+  }
+
+  static void writeEpochs(Map<TableId, Long> epochs, WireWriter out) {
+    out.writeLong(epochs.size());
+    epochs.forEach((table, epoch) -> out.writeTable(table).writeLong(epoch));
   }
 
   private byte[] wrap(byte[] request) {
-    WireWriter out = RequestKind.READ_EARLIER.begin().writeLong(epochs.size());
-    epochs.forEach((table, epoch) -> out.writeTable(table).writeLong(epoch));
+    WireWriter out = RequestKind.READ_EARLIER.begin();
+    writeEpochs(epochs, out);
     return out.writeBytes(request).toBytes();
   }
 

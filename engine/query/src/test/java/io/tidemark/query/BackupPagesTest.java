@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.storage.TableId;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BackupPagesTest {
@@ -19,7 +20,7 @@ class BackupPagesTest {
 
     byte[] page =
         client.database.requests.read(
-            BackupPages.request(start), client.database.shards().getFirst(), _ -> null);
+            BackupPages.request(start, Map.of()), client.database.shards().getFirst(), _ -> null);
 
     assertThat(page.length).isBetween(100_000, 4 << 20);
     assertThat(BackupPages.next(page)).isNotNull();

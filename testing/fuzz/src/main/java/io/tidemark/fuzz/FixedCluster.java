@@ -222,6 +222,11 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
+  public CompletableFuture<byte[]> backupPage(int shard, byte[] position) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public byte[] origin() {
     return new byte[0];
   }

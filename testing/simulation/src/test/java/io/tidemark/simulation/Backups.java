@@ -136,7 +136,7 @@ final class Backups {
         own.forEach(page ->
             BackupPages.load(
                 page,
-                (table, keys, values) -> {
+                (table, keys, values, _) -> {
                   for (int row = 0;
                       row < keys.size
                           && (table.relation().value() == 0
@@ -201,7 +201,7 @@ final class Backups {
     return position == null
         ? CompletableFuture.allOf()
         : epoch
-            .read(shard, BackupPages.request(position), true)
+            .backupPage(shard, position)
             .thenCompose(page -> {
               pages.add(page);
               return read(epoch, shard, BackupPages.next(page), pages);

@@ -116,6 +116,24 @@ class OffsetWaitTest {
     assertThat(first).isNotDone();
   }
 
+  @Test
+  void aWaitStaysWithItsSourceWhenAnotherTakesItsName() {
+    String other = Collections.max(bank.logs.keySet());
+    bank.logs.get(other).append(0, 1, 2, 3);
+    CompletableFuture<Void> wait = waitFor(0);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(settled(session.define("ALTER SOURCE %s RENAME TO former".formatted(source))))
+        .isCompleted();
+    assertThat(settled(session.define("ALTER SOURCE %s RENAME TO %s".formatted(other, source))))
+        .isCompleted();
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(wait).isNotDone();
+
+    log.append(0, 1, 2, 3);
+    assertThat(settled(wait)).isCompleted();
+  }
+
   private CompletableFuture<Void> waitFor(long offset) {
     return session.cluster().waitForOffset(source, 0, offset, Duration.ZERO);
   }

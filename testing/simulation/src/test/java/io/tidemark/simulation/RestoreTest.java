@@ -136,7 +136,7 @@ class RestoreTest {
     try (Snapshot.Hold _ = epoch.hold()) {
       for (int shard = 0; shard < epoch.shardCount(); shard++) {
         for (byte[] position = {}; position != null; ) {
-          CompletableFuture<byte[]> page = epoch.read(shard, BackupPages.request(position), true);
+          CompletableFuture<byte[]> page = epoch.backupPage(shard, position);
           simulation.await("a page", Duration.ofSeconds(30), page::isDone);
           pages.computeIfAbsent(shard, _ -> new ArrayList<>()).add(page.join());
           position = BackupPages.next(page.join());
@@ -167,9 +167,7 @@ class RestoreTest {
       for (int shard = 0; shard < origin.shards(); shard++) {
         List<byte[]> own = pages.getOrDefault(shard, List.of());
         loader.load(
-            shard,
-            origin.epoch().stamp(),
-            rows -> own.forEach(page -> BackupPages.load(page, rows)));
+            shard, origin.stamps(), rows -> own.forEach(page -> BackupPages.load(page, rows)));
       }
       loader.finish();
     }

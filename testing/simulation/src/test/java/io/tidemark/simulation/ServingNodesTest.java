@@ -11,7 +11,6 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.Timings;
-import io.tidemark.query.BackupPages;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
@@ -214,8 +213,7 @@ class ServingNodesTest {
   @Test
   void itIsNeitherBackedUpNorMadeACoordinator() {
     assertFails(
-        await(served().latest()).read(0, BackupPages.request(new byte[0]), true),
-        SqlState.FEATURE_NOT_SUPPORTED);
+        await(served().latest()).backupPage(0, new byte[0]), SqlState.FEATURE_NOT_SUPPORTED);
     assertFails(
         gateway().cluster().administer(NodeVerb.SET_COORDINATORS.name(), List.of(serving.id())),
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);

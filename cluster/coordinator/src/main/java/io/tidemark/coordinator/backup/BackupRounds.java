@@ -155,8 +155,9 @@ final class BackupRounds {
   }
 
   /**
-   * A copy cannot read tables that have a part of an upstream transaction, so a round waits a while
-   * for the rest. It does not wait for ever, since all other tables would have no points meanwhile.
+   * A view with other inputs too cannot be read while it has a part of an upstream transaction, so
+   * a round waits a while for the rest. It does not wait for ever, since all other tables would
+   * have no points meanwhile.
    */
   static long periodNanos(CommittedEpoch served) {
     boolean isWorthWaiting =

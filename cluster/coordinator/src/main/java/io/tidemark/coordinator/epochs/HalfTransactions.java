@@ -8,6 +8,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.progress.ConnectorState;
+import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.state.PriorVersion;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
@@ -85,6 +86,8 @@ final class HalfTransactions {
     SourceProgress before =
         previous.sources().getOrDefault(stream, requireNonNull(commit.sources().get(stream)));
     long wholeOffset = earlier.isEmpty() ? before.offsets()[0] : earlier.getFirst().wholeOffset();
+    int wholeSnapshot =
+        earlier.isEmpty() ? SlotState.of(before).snapshot() : earlier.getFirst().wholeSnapshot();
     long wholeMillis =
         earlier.isEmpty() ? before.currentMillis() : earlier.getFirst().wholeMillis();
     boolean isMoving = states.at(commit, catalog, stream) instanceof SourceState.Reading;
@@ -92,7 +95,13 @@ final class HalfTransactions {
         .filter(HalfTransactions::isQueried)
         .map(each ->
             new HalfApplied(
-                each.id(), stream, wholeOffset, wholeMillis, priors.get(each.id()), isMoving))
+                each.id(),
+                stream,
+                wholeOffset,
+                wholeSnapshot,
+                wholeMillis,
+                priors.get(each.id()),
+                isMoving))
         .toList();
   }
 

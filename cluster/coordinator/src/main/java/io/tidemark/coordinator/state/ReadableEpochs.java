@@ -270,6 +270,11 @@ public final class ReadableEpochs {
     epochs.clear();
     catalogs.clear();
     floor = origin.epoch().epoch();
+    // Of an earlier one, nothing is read but the rows that this names.
+    origin
+        .stamps()
+        .forEach(stamp ->
+            epochs.put(stamp.epoch(), origin.epoch().withStamp(stamp).withErrors(List.of())));
     epochs.put(floor, origin.epoch());
     define(origin.catalog());
   }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupRoundsTest {
   private static HalfApplied half(boolean isMoving) {
-    return new HalfApplied(new RelationId(2), new RelationId(1), 0, 86_400_000, null, isMoving);
+    return new HalfApplied(new RelationId(2), new RelationId(1), 0, 1, 86_400_000, null, isMoving);
   }
 
   private static Duration periodWith(HalfApplied status) {

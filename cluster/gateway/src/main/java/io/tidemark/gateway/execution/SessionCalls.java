@@ -14,7 +14,6 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.rights.SessionOrder;
-import io.tidemark.query.BackupPages;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
@@ -207,9 +206,7 @@ final class SessionCalls {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no shard " + shard);
     }
     planning.holdEpoch();
-    return planning
-        .snapshot()
-        .read(shard, BackupPages.request(((BytesVector) arguments[1]).bytes(0)), true);
+    return planning.snapshot().backupPage(shard, ((BytesVector) arguments[1]).bytes(0));
   }
 
   private Execution pin(Function<@Nullable Object, Execution> sequel) {

@@ -10,6 +10,7 @@ import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Point;
 import io.tidemark.protocol.BackupPiece;
 import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.query.BackupPages;
 import io.tidemark.runtime.ObjectStore;
@@ -17,6 +18,7 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Store;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Stamp;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -184,7 +186,9 @@ public final class ContinuousRestoreSource implements RestoreSource {
 
   @Override
   public IntFunction<Pages> fetch(List<Integer> shards, Store scratch) {
-    Stamp stamp = requireNonNull(manifest.contents()).epoch().stamp();
+    CommittedEpoch epoch = requireNonNull(manifest.contents()).epoch();
+    Stamp stamp = epoch.stamp();
+    Map<TableId, Long> earlier = BackupPages.tablesOf(epoch.wholeEpochs(), origin.catalog());
     Map<Integer, Shard.Import> replays = new HashMap<>();
     shards.forEach(shard -> replays.put(shard, scratch.create(shard).beginReplay(stamp.epoch())));
     readAhead(
@@ -201,11 +205,13 @@ public final class ContinuousRestoreSource implements RestoreSource {
     return shard ->
         pages -> {
           ShardReader rows = requireNonNull(scratch.shard(shard)).snapshot(stamp);
-          if (rows == null) {
+          List<Long> held =
+              requireNonNull(scratch.shard(shard)).epochs().stream().map(Stamp::epoch).toList();
+          if (rows == null || !held.containsAll(earlier.values())) {
             throw new ObjectStoreFailure(
                 "shard %d does not reach %s".formatted(shard, stamp), false);
           }
-          BackupPages.forEach(rows, pages);
+          BackupPages.forEach(rows, earlier, pages);
           scratch.remove(shard);
         };
   }

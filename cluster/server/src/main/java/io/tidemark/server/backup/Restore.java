@@ -49,7 +49,7 @@ public final class Restore {
     for (int shard : shards) {
       loader.load(
           shard,
-          origin.epoch().stamp(),
+          origin.stamps(),
           rows -> fetched.apply(shard).forEach(page -> BackupPages.load(page, rows)));
     }
   }

@@ -83,6 +83,7 @@ public sealed interface RelationStatus {
    *
    * @param stream the source
    * @param wholeOffset its offset when its tables were last whole
+   * @param wholeSnapshot which of its snapshots they then had. Release 0.6.0 has stored 0.
    * @param wholeMillis the wall time up to which they were current then
    * @param prior what queries read instead. A view that has other inputs too has none.
    * @param isMoving whether the source is being read, so that the rest is worth waiting for
@@ -91,6 +92,7 @@ public sealed interface RelationStatus {
       RelationId view,
       RelationId stream,
       long wholeOffset,
+      int wholeSnapshot,
       long wholeMillis,
       @Nullable PriorVersion prior,
       boolean isMoving)
@@ -272,9 +274,8 @@ public sealed interface RelationStatus {
 
   /** Returns whether a read that fails for it may succeed at a later epoch, without any change. */
   default boolean isRetryable() {
-    return passes()
+    return isBehind()
         || this instanceof Skewed
-        || this instanceof HalfApplied
         || this instanceof AheadOfTime
         || this instanceof Uncompared;
   }
@@ -282,6 +283,11 @@ public sealed interface RelationStatus {
   /** Returns whether only a new definition ends it. */
   default boolean lastsForGood() {
     return this instanceof OldDoubt || this instanceof Breakage || this instanceof Suspended;
+  }
+
+  /** Returns whether the relation is sound but not whole, even if nothing is completing it now. */
+  default boolean isBehind() {
+    return passes() || this instanceof HalfApplied;
   }
 
   default boolean blocks() {
@@ -314,7 +320,7 @@ public sealed interface RelationStatus {
 
   /** Returns the word that {@code tidemark.relations} shows. */
   default String label() {
-    if (passes() || this instanceof HalfApplied) {
+    if (isBehind()) {
       return "behind";
     }
     return this instanceof Suspended || this instanceof Blocked ? "suspended" : "failing";

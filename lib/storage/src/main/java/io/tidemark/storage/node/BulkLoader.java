@@ -8,7 +8,9 @@ import io.tidemark.storage.file.Manifest;
 import io.tidemark.storage.segment.SortedRows;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a store that is not open, with rows that are in scan order. They go straight into segments,
@@ -18,11 +20,17 @@ public final class BulkLoader {
   /** Takes one replica's rows. */
   public interface Sink {
     /**
-     * Adds rows. All of a table's come together and in {@link ScanOrder}, and no value is NULL.
+     * Adds rows. All of a table's come together and in {@link ScanOrder}. A value is NULL where
+     * only the other epoch has the key.
      *
+     * @param earlier the values of the earlier epoch, or null if they are the same
      * @throws IllegalArgumentException if they are out of order
      */
-    void add(TableId table, BytesVector keys, BytesVector values);
+    void add(TableId table, BytesVector keys, BytesVector values, @Nullable BytesVector earlier);
+
+    default void add(TableId table, BytesVector keys, BytesVector values) {
+      add(table, keys, values, null);
+    }
   }
 
   private final Disk folder;
@@ -35,10 +43,10 @@ public final class BulkLoader {
     maxFileBytes = NewSegment.maxFileBytes(folder.freeBytes());
   }
 
-  /** Writes a replica that holds this one committed epoch. */
-  public void load(int shard, Stamp stamp, Consumer<Sink> rows) {
+  /** Writes a replica that holds one committed epoch, or two with the earlier one first. */
+  public void load(int shard, List<Stamp> stamps, Consumer<Sink> rows) {
     try (NewSegment segment = new NewSegment(folder, manifest, maxFileBytes, (_, _) -> true, 0)) {
-      SortedRows writer = new SortedRows(segment, shard, stamp);
+      SortedRows writer = new SortedRows(segment, shard, stamps);
       rows.accept(writer::add);
       writer.finish();
       for (long id : segment.ids()) {
@@ -46,7 +54,8 @@ public final class BulkLoader {
           file.sync();
         }
       }
-      manifest.add(new Base(shard, manifest.newId(), segment.ids(), stamp, manifest.log().end()));
+      manifest.add(
+          new Base(shard, manifest.newId(), segment.ids(), stamps.getLast(), manifest.log().end()));
     }
   }
 

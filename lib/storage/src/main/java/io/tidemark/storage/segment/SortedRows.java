@@ -4,24 +4,31 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a whole segment of one epoch, from rows that come table by table in scan order. */
+/**
+ * Writes a whole segment, from rows that come table by table in scan order. It holds one epoch, and
+ * may hold an earlier one as a pin.
+ */
 public final class SortedRows {
   private final SegmentWriter writer;
   private final Set<TableId> begun = new HashSet<>();
+  private final long lastEpoch;
   private @Nullable OpenTable open;
 
-  public SortedRows(SegmentWriter.Target target, int shard, Stamp stamp) {
-    writer = new SegmentWriter(target, shard, Directory.NOTHING_OLDER, List.of(stamp));
+  public SortedRows(SegmentWriter.Target target, int shard, List<Stamp> stamps) {
+    writer = new SegmentWriter(target, shard, Directory.NOTHING_OLDER, stamps);
+    lastEpoch = stamps.getLast().epoch();
   }
 
   /** Throws an {@link IllegalArgumentException} at a row that is out of order. */
-  public void add(TableId table, BytesVector keys, BytesVector values) {
+  public void add(
+      TableId table, BytesVector keys, BytesVector values, @Nullable BytesVector earlier) {
     if (keys.size == 0) {
       return;
     }
@@ -32,7 +39,7 @@ public final class SortedRows {
       }
       open = new OpenTable(table);
     }
-    open.add(keys, values);
+    open.add(keys, values, earlier);
   }
 
   public void finish() {
@@ -62,7 +69,7 @@ public final class SortedRows {
       order = ScanOrder.of(table);
     }
 
-    void add(BytesVector keys, BytesVector values) {
+    void add(BytesVector keys, BytesVector values, @Nullable BytesVector earlier) {
       for (int i = 0; i < keys.size; i++) {
         byte[] key = keys.bytes(i);
         // Lookups would silently miss a row that is out of place.
@@ -71,10 +78,29 @@ public final class SortedRows {
         }
         previous = key;
         records.begin(key, 0, key.length);
-        records.add(0, values.data, values.starts[i], values.lengths[i]);
+        if (earlier == null || areSame(values, earlier, i)) {
+          addVersion(0, values, i);
+        } else {
+          addVersion(lastEpoch, values, i);
+          addVersion(0, earlier, i);
+        }
         records.end();
-        liveBytes += key.length + values.lengths[i];
+        liveBytes += values.isNull(i) ? 0 : key.length + values.lengths[i];
         writer.writeIfFull(table, records);
+      }
+    }
+
+    private static boolean areSame(BytesVector some, BytesVector others, int row) {
+      return !some.isNull(row)
+          && !others.isNull(row)
+          && Arrays.equals(some.bytes(row), others.bytes(row));
+    }
+
+    private void addVersion(long since, BytesVector values, int row) {
+      if (values.isNull(row)) {
+        records.addDeletion(since);
+      } else {
+        records.add(since, values.data, values.starts[row], values.lengths[row]);
       }
     }
   }

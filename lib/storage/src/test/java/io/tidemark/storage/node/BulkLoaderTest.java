@@ -11,6 +11,7 @@ import com.google.common.collect.Lists;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.storage.Rows;
 import io.tidemark.storage.Shard;
+import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.TestNode;
@@ -18,7 +19,9 @@ import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Stamp;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,10 +38,10 @@ class BulkLoaderTest {
   void loadedRowsAreFoundAndCanChangeWhetherOrNotTheyFitInMemory(long budget) {
     try (SystemPlatform platform = TestNode.realPlatform(dir, "a")) {
       BulkLoader loader = new BulkLoader(platform.disk());
-      loader.load(0, LOADED, _ -> {});
+      loader.load(0, List.of(LOADED), _ -> {});
       loader.load(
           3,
-          LOADED,
+          List.of(LOADED),
           sink -> {
             add(sink, STOCK, sorted(STOCK));
             add(sink, PRICES, sorted(PRICES));
@@ -66,18 +69,62 @@ class BulkLoaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 20, 1 << 28})
+  void anEarlierEpochHasItsOwnRows(long budget) {
+    Stamp earlier = new Stamp(0, 6);
+    Map<String, String> before = new HashMap<>();
+    Map<String, String> after = new HashMap<>();
+    try (SystemPlatform platform = TestNode.realPlatform(dir, "a")) {
+      BulkLoader loader = new BulkLoader(platform.disk());
+      loader.load(
+          0,
+          List.of(earlier, LOADED),
+          sink -> {
+            for (String key : sorted(STOCK)) {
+              int kind = Math.floorMod(key.hashCode(), 4);
+              sink.add(
+                  STOCK,
+                  Rows.vector(List.of(key)),
+                  valueIf(kind != 0, key, key, after),
+                  valueIf(kind != 1, key, kind == 2 ? key : "old", before));
+            }
+          });
+      loader.finish();
+
+      try (Store store = Stores.open(platform, budget)) {
+        ShardReader rows = store.shard(0).snapshot(LOADED);
+        assertThat(new HashMap<>(Rows.scan(rows, STOCK))).isEqualTo(after);
+        assertThat(new HashMap<>(Rows.scan(rows.at(earlier.epoch()), STOCK))).isEqualTo(before);
+      }
+    }
+  }
+
+  private static BytesVector valueIf(
+      boolean has, String key, String value, Map<String, String> rows) {
+    BytesVector vector = new BytesVector();
+    if (has) {
+      vector.add(value.getBytes(UTF_8));
+      rows.put(key, value);
+    } else {
+      vector.addNull();
+    }
+    return vector;
+  }
+
   @Test
   void rowsOutOfOrderAreRefusedAndAnUnfinishedLoadLeavesNoReplica() {
     try (SystemPlatform platform = TestNode.realPlatform(dir, "a")) {
       BulkLoader loader = new BulkLoader(platform.disk());
-      loader.load(0, LOADED, sink -> add(sink, STOCK, sorted(STOCK)));
+      loader.load(0, List.of(LOADED), sink -> add(sink, STOCK, sorted(STOCK)));
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> loader.load(1, LOADED, sink -> add(sink, STOCK, sorted(PRICES))));
+          .isThrownBy(
+              () -> loader.load(1, List.of(LOADED), sink -> add(sink, STOCK, sorted(PRICES))));
       assertThatIllegalArgumentException()
           .isThrownBy(() ->
               loader.load(
                   2,
-                  LOADED,
+                  List.of(LOADED),
                   sink ->
                       List.of(STOCK, PRICES, STOCK)
                           .forEach(table -> add(sink, table, List.of("lamp")))));

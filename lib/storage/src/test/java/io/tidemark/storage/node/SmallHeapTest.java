@@ -140,7 +140,7 @@ class SmallHeapTest {
     BulkLoader loader = new BulkLoader(platform.disk());
     loader.load(
         0,
-        stamp,
+        List.of(stamp),
         sink -> {
           for (int first = 0; first < 18_000_000; first += 1000) {
             BytesVector keys = new BytesVector();
