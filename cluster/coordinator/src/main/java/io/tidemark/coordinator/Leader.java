@@ -182,7 +182,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
-    archives = new ArchiveSupervisor(platform, state, workers, watch);
+    archives = new ArchiveSupervisor(platform, state, workers, watch, register::agreedWallMillis);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);
@@ -324,6 +324,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       if (phase instanceof Running && state.isUpgraded()) {
         schemaReviews.step();
         listAmendments.step(state.history().latest());
+        backups.logBeginnings(proposer);
       }
     }
     switch (phase) {

@@ -50,6 +50,6 @@ public final class BackupBlocks {
   }
 
   static ObjectStoreFailure damaged(String object) {
-    return ObjectStoreFailure.loss("the object %s is damaged".formatted(object));
+    return ObjectStoreFailure.unreadable("the object %s is damaged".formatted(object));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.SourceGaps;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -63,6 +64,9 @@ public interface SourceMonitor extends AutoCloseable {
      * start. Otherwise it looks soon.
      */
     boolean isWholeAsOf(long millis);
+
+    /** Returns the offsets before some others whose events were gone at the last look. */
+    List<SourceGaps.Gap> goneBefore(long[] offsets);
 
     /** Returns why a look since that time could not make them whole, or null. */
     @Nullable String refusalSince(long millis);

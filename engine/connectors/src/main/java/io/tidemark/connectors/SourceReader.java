@@ -36,6 +36,9 @@ public interface SourceReader extends AutoCloseable {
    */
   default void needsAllBefore(long[] offsets) {}
 
+  /** Has it pass over the events that the log has recorded its views to go without. */
+  default void leaveOut(OffsetSet offsets) {}
+
   /** Takes a later definition of its source, with the same options and columns. */
   default void follow(Relation.Source source) {}
 

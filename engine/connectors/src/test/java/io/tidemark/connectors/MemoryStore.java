@@ -29,7 +29,7 @@ public final class MemoryStore implements WholeObjects {
     begin();
     byte[] contents = objects.get(name);
     if (contents == null) {
-      throw ObjectStoreFailure.loss(name + " is missing");
+      throw ObjectStoreFailure.gone(name + " is missing");
     }
     return contents.clone();
   }

@@ -47,7 +47,7 @@ public interface ObjectStore {
    */
   void walk(String name, Consumer<Version> visitor);
 
-  /** Returns a part that lies within an object. It is a loss if that has another version. */
+  /** Returns a part that lies within an object. It is unreadable if that has another version. */
   byte[] read(Version object, long offset, int length);
 
   /** Deletes an object if it exists. */

@@ -11,7 +11,9 @@ public final class ObjectStoreFailure extends RuntimeException {
   private enum Kind {
     PASSING,
     REFUSAL,
-    LOSS
+    VACANT,
+    GONE,
+    UNREADABLE
   }
 
   private final Kind kind;
@@ -25,14 +27,27 @@ public final class ObjectStoreFailure extends RuntimeException {
     this.kind = kind;
   }
 
-  /** Returns the failure for an object that is known to be missing or damaged. */
-  public static ObjectStoreFailure loss(String message) {
-    return new ObjectStoreFailure(message, Kind.LOSS);
+  /** Returns the failure for one object that its store, which is there, does not have. */
+  public static ObjectStoreFailure gone(String message) {
+    return new ObjectStoreFailure(message, Kind.GONE);
+  }
+
+  /**
+   * Returns the failure for a folder that is missing or empty. It may be new, or not be mounted, so
+   * that says nothing about any object.
+   */
+  public static ObjectStoreFailure vacant(String message) {
+    return new ObjectStoreFailure(message, Kind.VACANT);
+  }
+
+  /** Returns the failure for what is damaged, too large, unsupported or not as it should be. */
+  public static ObjectStoreFailure unreadable(String message) {
+    return new ObjectStoreFailure(message, Kind.UNREADABLE);
   }
 
   /** Returns the failure for an object that has been written anew. */
   public static ObjectStoreFailure changed(String url, String version, String expected) {
-    return loss("%s has changed: its %s, and was %s".formatted(url, version, expected));
+    return unreadable("%s has changed: its %s, and was %s".formatted(url, version, expected));
   }
 
   /** Returns the failure that a future has met. Not even a bug in a backup may stop a node. */
@@ -59,9 +74,20 @@ public final class ObjectStoreFailure extends RuntimeException {
     return kind == Kind.PASSING;
   }
 
-  /** Returns whether an object is missing or damaged. Any other failure says nothing about it. */
+  public boolean isGone() {
+    return kind == Kind.GONE;
+  }
+
+  public boolean isVacant() {
+    return kind == Kind.VACANT;
+  }
+
+  /**
+   * Returns whether an object is gone or unreadable. Any other failure says nothing about it. That
+   * is a cause to report, and never a leave to go on without it.
+   */
   public boolean isLoss() {
-    return kind == Kind.LOSS;
+    return kind == Kind.GONE || kind == Kind.UNREADABLE;
   }
 
   @Override

@@ -66,7 +66,7 @@ public final class SimulatedObjectStore implements WholeObjects {
     }
     byte[] contents = objects.get(name);
     if (contents == null) {
-      throw ObjectStoreFailure.loss(name + " is missing");
+      throw ObjectStoreFailure.gone(name + " is missing");
     }
     return contents.clone();
   }

@@ -350,6 +350,47 @@ class BackupSimulationTest extends BackupStory {
     assertThat(payments.count(0)).contains(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noBackupBeginsAnewBelowAFolderThatIsNoLongerMounted(boolean restarts) {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    SimulatedObjectStore bare = payments.simulation.objectStore("a bare mount point");
+    if (restarts) {
+      payments.startOn(payments.copyDisks());
+    }
+    payments.simulation.nodes().forEach(node -> node.useOwnStore(bare));
+    pay(1, 60);
+
+    assertThat(payments.query("SELECT state, newest_epoch, error FROM tidemark.backups"))
+        .singleElement()
+        .asString()
+        .contains("unreachable null", "drop the backup and create it again");
+    assertThat(bare.objects().keySet()).noneMatch(name -> name.endsWith(".manifest"));
+
+    payments.simulation.nodes().forEach(node -> node.useOwnStore(null));
+    pay(0, 10);
+    assertThat(payments.query(STATE)).containsExactly("running t");
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(2);
+  }
+
+  @Test
+  void aBackupWhoseStoreHasLostAllIsMadeAgainAsItsErrorSays() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    backups.store.objects().clear();
+    payments.startOn(payments.copyDisks());
+    pay(1, 30);
+    assertThat(payments.query(STATE)).containsExactly("unreachable f");
+
+    define("DROP BACKUP b");
+    define(Backups.create("1 day"));
+    pay(0, 10);
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(2);
+  }
+
   @Test
   void aSecondBackupCannotShareThePrefixUnderAnotherUrl() {
     payments.simulation.nodes().forEach(node -> node.useOwnStore(backups.store));

@@ -205,6 +205,8 @@ final class BackupRounds {
                   found.orElse(null),
                   loss,
                   audited);
+          // A manifest below an empty mount point would pass for the backup.
+          prefix.requireManifest(number - 1);
           prefix.append(manifest);
           // After a long freeze, the number may be free only because a new owner has collected it.
           prefix.requireManifest(number - 1);

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.backup;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.ClusterReport;
@@ -50,6 +51,24 @@ public final class BackupSupervisor {
     }
   }
 
+  /** Logs which backups have a manifest, so that no later leader takes an empty store for new. */
+  public void logBeginnings(Proposer proposer) {
+    for (BackupDefinition backup : proposer.history().newestCatalog().backups()) {
+      BackupWriter writer = writers.get(backup.name());
+      if (!backup.hasBegun()
+          && writer != null
+          && writer.backup().equals(backup)
+          && writer.hasBegun()) {
+        Catalog catalog = proposer.history().newestCatalog();
+        proposer.define(
+            catalog
+                .rewritingBackups(each -> each.equals(backup) ? each.begun() : each)
+                .next()
+                .build());
+      }
+    }
+  }
+
   public void accept(NodeId worker, ToCoordinator.BackedUp answer) {
     writers.values().forEach(writer -> writer.accept(worker, answer));
   }
@@ -92,9 +111,7 @@ public final class BackupSupervisor {
         BackupWriter old = earlier.get(backup.name());
         writers.put(
             backup.name(),
-            old != null && old.backup().equals(backup)
-                ? old
-                : new BackupWriter(context, backup, old));
+            old != null && old.follows(backup) ? old : new BackupWriter(context, backup, old));
       }
       earlier.values().stream()
           .filter(old -> !writers.containsValue(old))

@@ -30,7 +30,7 @@ final class BackupWriter {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final BackupContext context;
-  private final BackupDefinition backup;
+  private BackupDefinition backup;
   private final long startedMillis;
 
   private @Nullable CompletableFuture<Optional<BackupContext.Standing>> reading;
@@ -48,6 +48,7 @@ final class BackupWriter {
   private BackupManifest.@Nullable Loss unrecorded;
 
   private long nextTryNanos;
+  private boolean hasSeenManifest;
   private boolean isRead;
   private boolean isRefused;
   private @Nullable String error;
@@ -63,6 +64,17 @@ final class BackupWriter {
 
   BackupDefinition backup() {
     return backup;
+  }
+
+  /** Takes a later definition, unless that needs another writer. */
+  boolean follows(BackupDefinition later) {
+    backup = later.equals(backup.begun()) ? later : backup;
+    return later.equals(backup);
+  }
+
+  /** Returns whether it knows of a manifest under its prefix. */
+  boolean hasBegun() {
+    return backup.hasBegun() || hasSeenManifest;
   }
 
   void accept(NodeId worker, ToCoordinator.BackedUp answer) {
@@ -103,6 +115,7 @@ final class BackupWriter {
   }
 
   private void goOnFrom(BackupManifest last) {
+    hasSeenManifest = true;
     if (lastAudit == null) {
       lastAudit = new BackupAudit(context, context.prefixOf(backup), last.audited());
     }
@@ -126,7 +139,7 @@ final class BackupWriter {
       running.record(loss);
     } else if (loss != null) {
       unrecorded = loss;
-      throw ObjectStoreFailure.loss(loss.cause());
+      throw ObjectStoreFailure.unreadable(loss.cause());
     }
   }
 
@@ -143,6 +156,13 @@ final class BackupWriter {
     if (tip == null || known == null || tip.lastNumber() < known.number()) {
       // The numbers of manifests that the store has lost will be used again.
       lastAudit = null;
+    }
+    if (tip == null && hasBegun()) {
+      known = null;
+      // To begin anew would fill the disk below a mount point with points that no restore finds.
+      throw ObjectStoreFailure.vacant(
+          "%s has none of its manifests; if it is not mounted, mount it, and if they are lost, drop the backup and create it again"
+              .formatted(backup.url()));
     }
     known = tip == null || isRefused ? null : tip.manifest();
     if (refusal.isPresent()) {

@@ -2,10 +2,13 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.OffsetSet;
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.coordinator.builds.Coverage.Count;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -43,10 +46,14 @@ public final class BackfillStarts {
   private final Map<RelationId, SourceProgress> sources;
   private final Function<RelationId, @Nullable Found> logs;
 
+  private final Function<RelationId, SourceMonitor.@Nullable Listing> listings;
+
   /** Whether any reader of a source has passed over records that compaction had removed. */
   private final Predicate<RelationId> metCompaction;
 
   private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
+  private final Map<RelationId, SortedMap<RelationId, List<SourceGaps.Gap>>> leftOut =
+      new HashMap<>();
   private final Coverage coverage;
   private final JudgedHistory judged;
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
@@ -60,12 +67,14 @@ public final class BackfillStarts {
       Build build,
       Map<RelationId, SourceProgress> sources,
       Function<RelationId, @Nullable Found> logs,
+      Function<RelationId, SourceMonitor.@Nullable Listing> listings,
       Predicate<RelationId> metCompaction,
       CommittedEpoch latest) {
     this.catalog = catalog;
     this.build = build;
     this.sources = sources;
     this.logs = logs;
+    this.listings = listings;
     this.metCompaction = metCompaction;
     judged = new JudgedHistory(catalog, latest);
     coverage = new Coverage(catalog, sources, this::asPlanned);
@@ -97,6 +106,27 @@ public final class BackfillStarts {
   /** Returns whether they are void, as an archive has yet to say what it has. */
   boolean awaitsArchive() {
     return awaitsArchive && archiveFailure == null;
+  }
+
+  /** Returns whether the readers, which go by the catalog, would leave out other files. */
+  boolean awaitsLog() {
+    return build.views(catalog).stream()
+        .anyMatch(view ->
+            view.backfills().stream()
+                .anyMatch(source ->
+                    !view.gapsIn(source).equals(leftOutOf(view).getOrDefault(source, List.of()))));
+  }
+
+  /** Returns the record of what a view is built without, unless there is nothing to say. */
+  Optional<CommitLogRecord> toLog(Relation.View view) {
+    return toRecord(view).isEmpty() && gaps.isEmpty() && leftOutOf(view).isEmpty() && !awaitsLog()
+        ? Optional.empty()
+        : Optional.of(
+            new CommitLogRecord.StartBuild(view.id(), toRecord(view), gaps, leftOutOf(view)));
+  }
+
+  private SortedMap<RelationId, List<SourceGaps.Gap>> leftOutOf(Relation.View view) {
+    return leftOut.computeIfAbsent(view.id(), _ -> new TreeMap<>());
   }
 
   /** Returns those of a view's starts that do not go without saying. */
@@ -179,6 +209,7 @@ public final class BackfillStarts {
       if (sources.containsKey(source)) {
         if (Backfills.isReplayed(catalog, source)) {
           own.put(source, replayStart(view, source, counted));
+          leaveOutFiles(view, source, counted);
         } else if (!catalog.hasPublishedReader(source)) {
           own.put(source, upsertStart(view, source));
         }
@@ -222,6 +253,30 @@ public final class BackfillStarts {
       lack(view, judged.doubt(view, source));
     }
     return start;
+  }
+
+  /**
+   * Notes which of the files that have gone a view may do without: all if it accepts losses, and
+   * otherwise those that its old version lacks too. Its reader fails at any other, and names it.
+   */
+  private void leaveOutFiles(Relation.View view, RelationId source, Set<Count> counted) {
+    SourceMonitor.Listing listing = listings.apply(source);
+    if (listing == null) {
+      return;
+    }
+    SourceProgress progress = progress(source);
+    OffsetSet gone = OffsetSet.of(listing.goneBefore(progress.offsets()));
+    List<Count> before = Coverage.inLog(counted, progress.identity());
+    List<SourceGaps.Gap> without = List.of();
+    if (!before.isEmpty()) {
+      without = gone.without(Coverage.offsetsOf(before, progress.offsets().length)).gaps();
+    } else if (acceptsLoss(view)) {
+      without = gone.gaps();
+    }
+    // Beside a start, no entry would mean that nobody knows.
+    if (!without.isEmpty() || toRecord(view).containsKey(source)) {
+      leftOutOf(view).put(source, without);
+    }
   }
 
   /**
@@ -346,10 +401,7 @@ public final class BackfillStarts {
   /** Returns a relation with the starts or gaps that the build is going to record for it. */
   private Relation asPlanned(Relation relation) {
     if (relation instanceof Relation.View view && starts.containsKey(view.id())) {
-      Map<RelationId, List<Long>> all = new TreeMap<>(view.starts());
-      all.keySet().removeAll(view.backfills());
-      all.putAll(toRecord(view));
-      return view.startingAt(all);
+      return view.backfilledFrom(toRecord(view), leftOutOf(view));
     }
     return relation instanceof Relation.Source source && gaps.containsKey(source.id())
         ? source.skipping(requireNonNull(gaps.get(source.id())))

@@ -163,7 +163,7 @@ public final class Backfills {
                     view,
                     position,
                     waits ? 0 : budget,
-                    checks.wholeBefore(view, progress),
+                    checks.wholeBefore(view, source, progress),
                     waits
                         ? EpochPlan.Judging.NONE
                         : checks.judging(view, source, position, build.auditedFrom)));
@@ -381,13 +381,10 @@ public final class Backfills {
       fail(view.id(), refusal);
       return null;
     }
+    starts.toLog(view).ifPresent(log);
     course.countedFrom.putAll(starts.of(view));
     course.starts.putAll(starts.toRead(view));
-    SortedMap<RelationId, List<Long>> recorded = starts.toRecord(view);
-    if (!recorded.isEmpty() || !starts.gaps().isEmpty()) {
-      log.accept(new CommitLogRecord.StartBuild(view.id(), recorded, starts.gaps()));
-    }
-    return course;
+    return starts.awaitsLog() ? null : course;
   }
 
   /** Returns where all views of a build start, once that is known. It may fail the given one. */
@@ -414,6 +411,7 @@ public final class Backfills {
                 build,
                 sources,
                 watch::found,
+                watch::listing,
                 this::hasMetCompaction,
                 state.history().latest()))
         .filter(starts -> !starts.awaitsCommit() && !starts.awaitsArchive());

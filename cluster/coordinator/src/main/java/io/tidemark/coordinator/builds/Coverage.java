@@ -2,9 +2,11 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.OffsetSet;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.TruncationChecks.Move;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.RejectedOffsets;
@@ -37,7 +39,7 @@ public final class Coverage {
    *
    * @param holder the name of that view, or of the source if it stores its rows itself
    * @param log the topic's id
-   * @param mayStartLater whether those offsets are only the earliest at which it can have started
+   * @param mayStartLater whether it may lack more than those offsets and its gaps say
    */
   record Count(
       String holder,
@@ -51,20 +53,13 @@ public final class Coverage {
       return from.stream().mapToLong(Long::longValue).toArray();
     }
 
-    private boolean has(int partition, long offset) {
-      return (partition >= from.size() || offset >= from.get(partition))
-          && gaps.stream()
-              .noneMatch(
-                  gap -> gap.partition() == partition && gap.from() <= offset && offset < gap.to());
-    }
-
-    /** Returns the offsets at which it begins or ceases to have a partition's events. */
-    private LongStream edges(int partition) {
-      return LongStream.concat(
-          LongStream.of(partition < from.size() ? from.get(partition) : 0),
-          gaps.stream()
-              .filter(gap -> gap.partition() == partition)
-              .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())));
+    private List<SourceGaps.Gap> stretches(int partitions) {
+      List<SourceGaps.Gap> all =
+          IntStream.range(0, partitions)
+              .mapToObj(
+                  p -> new SourceGaps.Gap(p, p < from.size() ? from.get(p) : 0, Long.MAX_VALUE))
+              .toList();
+      return OffsetSet.of(all).without(OffsetSet.of(gaps)).gaps();
     }
   }
 
@@ -115,8 +110,15 @@ public final class Coverage {
         upserts,
         progress.identity(),
         from,
-        !upserts && view.hasUnknownStart(id),
-        source.gaps().all());
+        (!upserts && view.hasUnknownStart(id)) || hasUnknownGaps(view, source),
+        Stream.concat(source.gaps().all().stream(), view.gapsIn(id).stream()).toList());
+  }
+
+  /** Returns whether a view may have left out some of a source's files, with no record of which. */
+  public static boolean hasUnknownGaps(Relation.View view, Relation source) {
+    return FilePlace.isReadBy(source)
+        && view.starts().containsKey(source.id())
+        && !view.gaps().containsKey(source.id());
   }
 
   /**
@@ -138,7 +140,9 @@ public final class Coverage {
           lacking(had, having.stream().filter(each -> !each.mayStartLater).toList());
       if (!partitions.isEmpty() && count.mayStartLater) {
         losses.add(
-            "release 0.1.0 did not record where \"%s\" began to count source %s"
+            (FilePlace.isReadBy(catalog.get(count.source))
+                    ? "release 0.6.0 did not record which files \"%s\" has left out of source %s"
+                    : "release 0.1.0 did not record where \"%s\" began to count source %s")
                 .formatted(count.holder, catalog.get(count.source).name()));
       } else if (!partitions.isEmpty()) {
         losses.add(
@@ -254,16 +258,21 @@ public final class Coverage {
 
   /** Returns the partitions in which some counts have an event that none of the others has. */
   private static List<Integer> lacking(List<Count> had, List<Count> having) {
-    List<Count> all = Stream.concat(had.stream(), having.stream()).toList();
-    return IntStream.range(0, all.stream().mapToInt(count -> count.from.size()).max().orElse(0))
-        .filter(p ->
-            all.stream()
-                .flatMapToLong(count -> count.edges(p))
-                .anyMatch(offset ->
-                    had.stream().anyMatch(count -> count.has(p, offset))
-                        && having.stream().noneMatch(count -> count.has(p, offset))))
-        .boxed()
+    int partitions =
+        Stream.concat(had.stream(), having.stream())
+            .mapToInt(count -> count.from.size())
+            .max()
+            .orElse(0);
+    return offsetsOf(had, partitions).without(offsetsOf(having, partitions)).gaps().stream()
+        .map(SourceGaps.Gap::partition)
+        .distinct()
         .toList();
+  }
+
+  /** Returns the offsets that any of some counts has or will have. */
+  static OffsetSet offsetsOf(List<Count> counts, int partitions) {
+    return OffsetSet.of(
+        counts.stream().flatMap(count -> count.stretches(partitions).stream()).toList());
   }
 
   private String topicOf(Count count) {

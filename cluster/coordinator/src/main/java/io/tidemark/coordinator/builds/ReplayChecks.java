@@ -10,6 +10,7 @@ import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.ViewCuts;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.BackfillProgress;
@@ -53,12 +54,13 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
 
   /**
    * Returns up to where a view needs every event of a log: all the way, or, if it accepts losses,
-   * as far as the versions that are being replaced have read.
+   * as far as the versions that are being replaced have read. Of files it needs all but its gaps.
    */
-  long[] wholeBefore(RelationId view, SourceProgress progress) {
+  long[] wholeBefore(RelationId view, RelationId stream, SourceProgress progress) {
     Build build = catalog.buildOf(view).orElseThrow();
     long[] ends =
         BackfillStarts.acceptsLoss(build, (Relation.View) catalog.get(view))
+                && !FilePlace.isReadBy(catalog.get(stream))
             ? new long[0]
             : LongStream.of(progress.offsets()).map(_ -> SourceReader.UNLIMITED).toArray();
     for (RelationId old : build.discards() ? List.<RelationId>of() : build.replaces()) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,11 +41,17 @@ public final class ArchiveSupervisor {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
+  private final LongSupplier agreedMillis;
   private Set<NodeId> ordered = Set.of();
   private long orderedNanos;
 
   public ArchiveSupervisor(
-      Platform platform, ClusterState state, WorkerHeartbeats workers, SourceWatch watch) {
+      Platform platform,
+      ClusterState state,
+      WorkerHeartbeats workers,
+      SourceWatch watch,
+      LongSupplier agreedMillis) {
+    this.agreedMillis = agreedMillis;
     this.platform = platform;
     this.state = state;
     this.workers = workers;
@@ -94,7 +101,8 @@ public final class ArchiveSupervisor {
                         archive.reached(progress.offsets().length),
                         archive.agreed(progress.offsets().length),
                         archive.failure(),
-                        !isReplayed(source))));
+                        !isReplayed(source),
+                        agreedMillis.getAsLong())));
       }
     }
     Set<NodeId> relieved = ordered;

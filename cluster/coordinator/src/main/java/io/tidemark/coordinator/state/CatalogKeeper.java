@@ -23,9 +23,7 @@ import io.tidemark.types.SqlState;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -220,10 +218,7 @@ final class CatalogKeeper {
   void startBuild(CommitLogRecord.StartBuild start) {
     Catalog catalog = draft.catalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {
-      Map<RelationId, List<Long>> starts = new TreeMap<>(view.starts());
-      starts.keySet().removeAll(view.backfills());
-      starts.putAll(start.starts());
-      draft.define(catalog.updating(view.startingAt(starts)));
+      draft.define(catalog.updating(view.backfilledFrom(start.starts(), start.leftOut())));
       start.gaps().forEach(this::addGaps);
     }
   }

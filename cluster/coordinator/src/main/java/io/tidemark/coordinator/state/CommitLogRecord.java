@@ -135,11 +135,14 @@ public sealed interface CommitLogRecord {
   /**
    * Records the offsets from which a building view counts its sources, and what upsert sources skip
    * for it.
+   *
+   * @param leftOut see {@link io.tidemark.plan.catalog.Relation.View#gaps}
    */
   record StartBuild(
       RelationId view,
       SortedMap<RelationId, List<Long>> starts,
-      SortedMap<RelationId, SourceGaps> gaps)
+      SortedMap<RelationId, SourceGaps> gaps,
+      SortedMap<RelationId, List<SourceGaps.Gap>> leftOut)
       implements CommitLogRecord {}
 
   /** Publishes the build that adds a view, or drops all of it because it cannot catch up. */

@@ -171,6 +171,7 @@ class BackfillStartsTest {
         building.builds().getLast(),
         progress,
         _ -> log,
+        _ -> null,
         compacted::contains,
         CommittedEpoch.ORIGIN);
   }

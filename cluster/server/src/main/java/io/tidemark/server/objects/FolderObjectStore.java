@@ -78,9 +78,24 @@ record FolderObjectStore(Path root) implements ObjectStore {
       ByteStreams.readFully(Channels.newInputStream(in.position(offset)), bytes);
       return bytes;
     } catch (NoSuchFileException _) {
-      throw ObjectStoreFailure.loss(root.resolve(name) + " is missing");
+      throw missing(name);
     } catch (IOException e) {
       throw failure("read", name, e);
+    }
+  }
+
+  /** A file has gone only if its folder has anything at all, which a bare mount point has not. */
+  private ObjectStoreFailure missing(String name) {
+    String message = root.resolve(name) + " is missing";
+    try (Stream<Path> entries = Files.list(root)) {
+      return entries.findAny().isPresent()
+          ? ObjectStoreFailure.gone(message)
+          : ObjectStoreFailure.vacant(
+              "%s, and %s is empty, as if it were not mounted".formatted(message, root));
+    } catch (NoSuchFileException _) {
+      return ObjectStoreFailure.vacant(root + " is missing, as if it were not mounted");
+    } catch (IOException | UncheckedIOException e) {
+      return failure("list", "", e);
     }
   }
 
@@ -133,7 +148,7 @@ record FolderObjectStore(Path root) implements ObjectStore {
       throw failure("list", name, e);
     }
     if (!Files.exists(root.resolve(name))) {
-      throw ObjectStoreFailure.loss(root.resolve(name) + " is missing");
+      throw missing(name);
     }
   }
 
@@ -145,12 +160,13 @@ record FolderObjectStore(Path root) implements ObjectStore {
         attributes.lastModifiedTime().toInstant().truncatedTo(ChronoUnit.MILLIS).toString());
   }
 
-  /** It also deletes the drafts that killed nodes have left. */
+  /** It also deletes the drafts that killed nodes have left, by the times of the folder itself. */
   @Override
   public List<Listed> listWithTimes(String folder, String after, int limit) {
     try (Stream<Path> entries = Files.list(root.resolve(folder))) {
       List<String> names = entries.map(file -> file.getFileName().toString()).sorted().toList();
-      long abandonedMillis = System.currentTimeMillis() - ABANDONED_AFTER.toMillis();
+      long abandonedMillis =
+          root.resolve(folder).toFile().lastModified() - ABANDONED_AFTER.toMillis();
       names.stream()
           .filter(name -> name.endsWith(DRAFT))
           .map(name -> folder + "/" + name)

@@ -36,6 +36,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -47,7 +48,6 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3ObjectStore implements ObjectStore {
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
-  private static final int MISSING = 404;
   private static final int EXISTS = 412;
   private static final int PAST_THE_END = 416;
   private static final int TOO_MANY_REQUESTS = 429;
@@ -315,8 +315,9 @@ final class S3ObjectStore implements ObjectStore {
               .reduce(
                   String.valueOf(e.getMessage()), (text, secret) -> text.replace(secret, "***"));
       String message = "cannot %s s3://%s/%s%s: %s".formatted(verb, bucket, prefix, name, cause);
-      if (e instanceof S3Exception answer && answer.statusCode() == MISSING) {
-        throw ObjectStoreFailure.loss(message);
+      // A missing bucket has the same status, and so has a proxy that knows no way to the server.
+      if (e instanceof NoSuchKeyException) {
+        throw ObjectStoreFailure.gone(message);
       }
       boolean isRefusal =
           e instanceof S3Exception answer

@@ -89,6 +89,16 @@ class S3ObjectStoreTest {
         .hasMessageNotContainingAny("upper", "lower");
   }
 
+  @Test
+  void onlyAMissingKeyIsAnObjectThatHasGone() {
+    for (String code : List.of("NoSuchKey", "NoSuchBucket", "NotFound")) {
+      assertThatThrownBy(() -> store("token").read("missing/" + code))
+          .isInstanceOfSatisfying(
+              ObjectStoreFailure.class,
+              failure -> assertThat(failure.isLoss()).isEqualTo(code.equals("NoSuchKey")));
+    }
+  }
+
   private ObjectStore store(String token) {
     return ObjectStores.of(
         Map.of(
@@ -104,6 +114,14 @@ class S3ObjectStoreTest {
       String request = exchange.getRequestURI() + " " + exchange.getRequestHeaders().keySet();
       if (lacking.stream().anyMatch(request::contains)) {
         exchange.sendResponseHeaders(501, -1);
+        return;
+      }
+      String path = exchange.getRequestURI().getPath();
+      if (path.contains("/missing/")) {
+        byte[] error =
+            "<Error><Code>%s</Code></Error>".formatted(path.replaceAll(".*/", "")).getBytes(UTF_8);
+        exchange.sendResponseHeaders(404, error.length);
+        exchange.getResponseBody().write(error);
         return;
       }
       if (exchange.getRequestMethod().equals("PUT")) {

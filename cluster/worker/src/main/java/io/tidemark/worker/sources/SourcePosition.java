@@ -1,14 +1,17 @@
 package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.OffsetSet;
 import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.RelationId;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +32,7 @@ final class SourcePosition implements AutoCloseable {
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
   private String identity = "";
   private Map<RelationId, WantedColumns> columns = Map.of();
+  private List<SourceGaps.Gap> leftOut = List.of();
   private long[] wholeBefore = {};
   private long @Nullable [] ends;
   private @Nullable SourceReader reader;
@@ -174,6 +178,14 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
+  /** See {@link SourceReader#leaveOut}. */
+  synchronized void leaveOut(List<SourceGaps.Gap> gaps) {
+    if (!gaps.equals(leftOut)) {
+      leftOut = gaps;
+      close();
+    }
+  }
+
   /** Returns whether it has failed for want of the events that it was told to need. */
   synchronized boolean lacksEvents() {
     SourceFailure failure = failure();
@@ -242,6 +254,7 @@ final class SourcePosition implements AutoCloseable {
       SourceReader opened = connectors.reader(stream, columns);
       memory.opened(opened);
       opened.needsAllBefore(wholeBefore);
+      opened.leaveOut(OffsetSet.of(leftOut));
       positions.forEach((partition, position) -> seek(opened, partition, position));
       if (ends != null) {
         limitToEnds(opened);

@@ -14,6 +14,7 @@ import io.tidemark.plan.ddl.RecountedColumns;
 import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.protocol.EpochPlan;
@@ -176,6 +177,7 @@ final class SourceReading implements AutoCloseable {
                     .orElse(stream));
             cursor.followAsReplay(feed.orders(), feed.starts());
             cursor.needsAllBefore(replay.wholeBefore());
+            cursor.leaveOut(gapsOf(replay.view(), catalog));
 
             cursor.assign(feed.identity(), columns, partitions, starts, ReaderOrders.NONE, false);
           });
@@ -188,7 +190,14 @@ final class SourceReading implements AutoCloseable {
   private Object kindOf(RelationId view, Catalog catalog) {
     return List.of(
         catalog.buildOf(view).map(Build::id),
+        gapsOf(view, catalog),
         Optional.ofNullable(lateness).flatMap(judge -> judge.watermarksOfSkipper(view)));
+  }
+
+  private List<SourceGaps.Gap> gapsOf(RelationId id, Catalog catalog) {
+    return catalog.find(id).orElse(null) instanceof Relation.View view
+        ? view.gapsIn(stream.id())
+        : List.of();
   }
 
   private void levelWatermarks() {

@@ -140,6 +140,6 @@ final class Agreement {
   }
 
   private ObjectStoreFailure refusal(String reason) {
-    return ObjectStoreFailure.loss("%s %s; set another url".formatted(url, reason));
+    return ObjectStoreFailure.unreadable("%s %s; set another url".formatted(url, reason));
   }
 }

@@ -106,7 +106,7 @@ public final class ArchiveCursor {
     Place at = placeOf(offset);
     place = at;
     if (offset < at.file.summary.wholeFrom()) {
-      throw ObjectStoreFailure.loss(
+      throw ObjectStoreFailure.unreadable(
           "compaction had removed records before %s/%s was written"
               .formatted(store.options().url(), at.file.summary.name()));
     }
@@ -153,14 +153,14 @@ public final class ArchiveCursor {
   private ObjectStoreFailure whyLacking(
       FileChain chain, @Nullable ArchiveFile before, long offset) {
     if (before != null && offset < before.summary.first()) {
-      return ObjectStoreFailure.loss(
+      return ObjectStoreFailure.unreadable(
           "%s/%s begins only at offset %d"
               .formatted(store.options().url(), before.summary.name(), before.summary.first()));
     }
     ChainEnd expired = chain.expired();
     long floor = expired == null ? 0 : expired.next();
     return offset < floor
-        ? ObjectStoreFailure.loss(
+        ? ObjectStoreFailure.unreadable(
             "the archive's records before offset %d have passed archive_keep".formatted(floor))
         : store.missing(chain.nameOf(before == null ? floor : before.summary.next()));
   }

@@ -51,7 +51,7 @@ record ArchiveStore(ArchiveOptions options, Supplier<ObjectStore> opener) {
     try {
       return read.get();
     } catch (ObjectStoreFailure e) {
-      if (e.isLoss()) {
+      if (e.isGone()) {
         return null;
       }
       throw e;
@@ -59,12 +59,12 @@ record ArchiveStore(ArchiveOptions options, Supplier<ObjectStore> opener) {
   }
 
   ObjectStoreFailure damaged(String name, String sign) {
-    return ObjectStoreFailure.loss(
+    return ObjectStoreFailure.unreadable(
         "%s/%s is damaged, or is not this archive's: %s".formatted(options.url(), name, sign));
   }
 
   ObjectStoreFailure missing(String name) {
-    return ObjectStoreFailure.loss("%s/%s is missing".formatted(options.url(), name));
+    return ObjectStoreFailure.unreadable("%s/%s is missing".formatted(options.url(), name));
   }
 
   static int checksum(byte[] bytes, int from, int to) {

@@ -51,11 +51,11 @@ final class Ownership {
   /** Looks at the store, and becomes the owner if the order allows it. */
   synchronized Right check(ArchiveOrder order) {
     // A folder that is no longer mounted looks empty.
-    if (!owners.isEmpty() && store.findNote(nameOf(owners.size()), Owner.class) == null) {
+    if (!owners.isEmpty() && find(owners.size()) == null) {
       throw store.missing(nameOf(owners.size()));
     }
     while (true) {
-      Owner next = store.findNote(nameOf(owners.size() + 1), Owner.class);
+      Owner next = find(owners.size() + 1);
       if (next != null) {
         owners.add(next);
       } else if (owners.isEmpty() && (order.isClaimed() || store.options().isPaused())) {
@@ -69,6 +69,17 @@ final class Ownership {
           return right;
         }
       }
+    }
+  }
+
+  private @Nullable Owner find(int number) {
+    try {
+      return store.findNote(nameOf(number), Owner.class);
+    } catch (ObjectStoreFailure e) {
+      if (e.isVacant()) {
+        return null;
+      }
+      throw e;
     }
   }
 

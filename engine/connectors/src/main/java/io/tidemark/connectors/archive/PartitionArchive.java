@@ -213,7 +213,7 @@ final class PartitionArchive {
             next == end.offset() ? end.mark() : TopicReader.NO_MARK,
             last == null ? first : last.wholeFrom(),
             null,
-            Math.min(archived.newestMillis, copier.nowMillis()),
+            Math.min(archived.newestMillis, copier.nowMillis(order)),
             last == null ? 0 : last.bytes(),
             order.writer(),
             true,

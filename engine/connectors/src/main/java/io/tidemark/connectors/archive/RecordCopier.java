@@ -69,7 +69,7 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     FileDraft filled =
         new FileDraft(
             from.partition,
-            clock.wallMillis(),
+            nowMillis(order),
             requireNonNull(ArchiveOptions.of(order.source())).compression());
     if (from.offset == order.offsets()[from.partition]) {
       return new Copy(filled, from.offset, from.mark, false);
@@ -171,14 +171,14 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
       return null;
     }
     throw kind == SourceFailure.Kind.TRUNCATED
-        ? ObjectStoreFailure.loss(
+        ? ObjectStoreFailure.unreadable(
             trouble
                 + "; set another url, since this archive may have records that the topic has lost")
         : new ObjectStoreFailure(trouble, true);
   }
 
-  long nowMillis() {
-    return clock.wallMillis();
+  long nowMillis(ArchiveOrder order) {
+    return order.latestMillis(clock.wallMillis());
   }
 
   private TopicReader open() {

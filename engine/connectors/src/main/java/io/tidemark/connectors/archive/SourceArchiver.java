@@ -164,7 +164,7 @@ final class SourceArchiver implements AutoCloseable {
     boolean isLeftBehind = writes && job.files.append(current, known, copier, fileBytes);
     publish(job, job.files.extent(known, logStart));
     if (writes && hasUpkeep && keep != null) {
-      job.files.expire(clock.wallMillis() - keep.toMillis());
+      job.files.expire(current.earliestMillis(clock.wallMillis()) - keep.toMillis());
     }
     synchronized (this) {
       job.served(job.files.extent(known, logStart), isLeftBehind, hasUpkeep, clock.nanos());

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
         object -> {
           String path = object.name().substring(place.name().length());
           if (TABLE_MARK.matcher(path).find()) {
-            throw ObjectStoreFailure.loss(
+            throw ObjectStoreFailure.unreadable(
                 "%s belongs to a table of Delta Lake, Hudi or Iceberg, whose files also hold deleted rows; export the table as plain Parquet"
                     .formatted(place.urlOf(object.name())));
           } else if (FilePlace.isParquet(object.name()) && !isHidden(object.name(), place)) {
@@ -71,34 +70,48 @@ record FileFolder(FilePlace place, ObjectStore store) {
           throw gap;
         });
     if (listing.files.isEmpty()) {
-      throw ObjectStoreFailure.loss("there is no .parquet file at " + place);
+      throw ObjectStoreFailure.unreadable("there is no .parquet file at " + place);
     }
     return listing.files;
   }
 
   /** Returns whether there is no object at all, of any name. */
   boolean isEmpty() {
-    AtomicBoolean isEmpty = new AtomicBoolean(true);
+    // It ends the walk, since there may be millions.
+    RuntimeException found = new RuntimeException();
     try {
       store.walk(
           place.name(),
-          object -> {
-            isEmpty.set(false);
-            // There may be millions.
-            throw ObjectStoreFailure.loss(object.name());
+          _ -> {
+            throw found;
           });
-    } catch (ObjectStoreFailure e) {
-      // The other loss is that of a folder that is yet to be made.
-      if (!e.isLoss()) {
+    } catch (RuntimeException e) {
+      if (e.equals(found)) {
+        return false;
+      } else if (!(e instanceof ObjectStoreFailure none && (none.isGone() || none.isVacant()))) {
         throw e;
       }
     }
-    return isEmpty.get();
+    return true;
+  }
+
+  /** Fails if a file is missing only as all is, which may be because the folder is not mounted. */
+  void requireMounted(String missing) {
+    try {
+      var _ = store.read(missing, 0, 1);
+    } catch (ObjectStoreFailure e) {
+      if (e.isVacant()) {
+        throw ObjectStoreFailure.vacant(
+            e.getMessage() + "; if its files have expired, name them in the option expired_files");
+      } else if (!e.isGone()) {
+        throw e;
+      }
+    }
   }
 
   void checkCount(int files) {
     if (files > MOST_FILES) {
-      throw ObjectStoreFailure.loss(
+      throw ObjectStoreFailure.unreadable(
           "%s has over %d files; merge them, or read its folders one by one"
               .formatted(place, MOST_FILES));
     }

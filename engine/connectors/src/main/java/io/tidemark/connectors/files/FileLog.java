@@ -4,8 +4,10 @@ import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.ImmutableLongArray;
+import io.tidemark.connectors.OffsetSet;
 import io.tidemark.connectors.parquet.ValueRanges;
 import io.tidemark.plan.source.FileList;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.types.InvariantViolation;
 import java.io.BufferedInputStream;
@@ -121,6 +123,19 @@ final class FileLog {
           .forEach(piece -> unread.set(piece.file));
     }
     return unread;
+  }
+
+  /** Returns the offsets before some others whose files have been deleted or changed. */
+  List<SourceGaps.Gap> goneBefore(long[] offsets) {
+    List<SourceGaps.Gap> gone = new ArrayList<>();
+    for (int p = 0; p < Math.min(partitions.size(), offsets.length); p++) {
+      for (Piece piece : partitions.get(p)) {
+        if (piece.from < offsets[p] && files.get(piece.file).fate() == FoundFile.Fate.GONE) {
+          gone.add(new SourceGaps.Gap(p, piece.from, Math.min(piece.to, offsets[p])));
+        }
+      }
+    }
+    return OffsetSet.of(gone).gaps();
   }
 
   FileList pack() {

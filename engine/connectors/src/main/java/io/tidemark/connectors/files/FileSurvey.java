@@ -75,6 +75,14 @@ final class FileSurvey {
     boolean isCounted = countersBefore > 0;
     SortedMap<String, ObjectStore.Version> present = new TreeMap<>();
     FileFolder.Listing listing = folder.list();
+    if (listing.files().isEmpty()) {
+      log.files.stream()
+          .filter(known -> known.fate() == FoundFile.Fate.PRESENT)
+          .map(FoundFile::name)
+          .filter(name -> !source.skipped().has(name) && !source.expired().has(name))
+          .findFirst()
+          .ifPresent(folder::requireMounted);
+    }
     listing.files().stream()
         .filter(object -> !source.skipped().has(object.name()))
         .forEach(object -> present.put(object.name(), object));
@@ -157,7 +165,7 @@ final class FileSurvey {
   private ObjectStoreFailure damageOf(ObjectStore.Version object, boolean hasChanged) {
     ObjectStoreFailure failure = requireNonNull(damaged.get(object));
     return hasChanged && failure.isLoss()
-        ? ObjectStoreFailure.loss(
+        ? ObjectStoreFailure.unreadable(
             "%s has changed: %s"
                 .formatted(source.place().urlOf(object.name()), failure.getMessage()))
         : failure;

@@ -6,6 +6,7 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.FileList;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
@@ -170,6 +171,11 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
         && known.startedMillis >= millis
         && known.failure == null
         && proposed == null;
+  }
+
+  @Override
+  public List<SourceGaps.Gap> goneBefore(long[] offsets) {
+    return FileLog.of(committed.files(), source.partitions()).goneBefore(offsets);
   }
 
   @Override

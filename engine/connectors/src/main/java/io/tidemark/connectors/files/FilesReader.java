@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.tidemark.connectors.OffsetSet;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.parquet.DecodedRows;
@@ -66,6 +67,7 @@ final class FilesReader implements SourceReader {
 
   private FileLog log;
   private long[] neededBefore = {};
+  private OffsetSet leftOut = OffsetSet.NONE;
   private long expectedBytes;
   private long seenRefusals;
   private @Nullable SourceFailure failure;
@@ -79,9 +81,6 @@ final class FilesReader implements SourceReader {
 
     /** How many rows of the load's first slice have been taken. */
     int taken;
-
-    /** The offsets before this are passed over. */
-    long skippedTo;
 
     @Nullable ObjectStoreFailure obstacle;
     long failedNanos;
@@ -114,7 +113,6 @@ final class FilesReader implements SourceReader {
     Partition sought = partitions.computeIfAbsent(partition, Partition::new);
     unload(sought);
     sought.position = offset;
-    sought.skippedTo = 0;
     sought.obstacle = null;
   }
 
@@ -129,6 +127,11 @@ final class FilesReader implements SourceReader {
   @Override
   public synchronized void needsAllBefore(long[] offsets) {
     neededBefore = offsets;
+  }
+
+  @Override
+  public synchronized void leaveOut(OffsetSet offsets) {
+    leftOut = offsets;
   }
 
   @Override
@@ -172,10 +175,12 @@ final class FilesReader implements SourceReader {
     List<Partition> idle = new ArrayList<>();
     for (Partition partition : partitions.values()) {
       if (failure == null && partition.load == null && leftIn(partition) > 0) {
-        if (!skips(partition)) {
+        long blank = blankIn(partition);
+        if (blank == 0) {
           idle.add(partition);
         } else if (events < maxEvents) {
-          long count = Math.min(maxEvents - events, partition.skippedTo - partition.position);
+          long count = Math.min(maxEvents - events, blank);
+          partition.obstacle = null;
           claims.add(take(partition, Math.min(count, leftIn(partition)), null, sink));
           events += claims.getLast().count();
         }
@@ -199,13 +204,14 @@ final class FilesReader implements SourceReader {
         : partition.load.piece;
   }
 
-  private boolean skips(Partition partition) {
+  /** Returns how many of the next offsets hold nothing, which only the catalog decides. */
+  private long blankIn(Partition partition) {
     FileLog.Piece piece = pieceOf(partition);
-    if (log.files.get(piece.file()).isVoid()) {
-      partition.skippedTo = piece.to();
-      partition.obstacle = null;
-    }
-    return partition.position < partition.skippedTo;
+    long end =
+        log.files.get(piece.file()).isVoid()
+            ? piece.to()
+            : Math.min(piece.to(), leftOut.past(partition.index, partition.position));
+    return end - partition.position;
   }
 
   private ClaimedRows.@Nullable Claim claimRows(
@@ -273,11 +279,8 @@ final class FilesReader implements SourceReader {
     ObjectStoreFailure cause = ObjectStoreFailure.of(thrown);
     boolean isNeeded =
         partition.index < neededBefore.length && partition.position < neededBefore[partition.index];
-    if (!cause.isPassing() && isNeeded) {
+    if (!cause.isPassing() && (isNeeded || sink.isReplay())) {
       failure = new SourceFailure(SourceFailure.Kind.HISTORY_GONE, describe(cause));
-    } else if (cause.isLoss() && sink.isReplay()) {
-      // Its views take what history is available.
-      partition.skippedTo = load.piece.to();
     } else {
       partition.obstacle = cause;
       partition.failedNanos = clock.nanos();
@@ -351,7 +354,7 @@ final class FilesReader implements SourceReader {
   private FileColumns readFooter(FoundFile file, LongConsumer memory) {
     ParquetInput input = folder.open(file.object(), memory);
     if (input.checksum() != file.checksum()) {
-      throw ObjectStoreFailure.loss(source.place().urlOf(file.name()) + " has changed");
+      throw ObjectStoreFailure.unreadable(source.place().urlOf(file.name()) + " has changed");
     }
     return new FileColumns(input, source.shape());
   }

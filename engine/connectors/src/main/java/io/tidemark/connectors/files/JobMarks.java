@@ -79,7 +79,7 @@ final class JobMarks {
       if (gap != null) {
         broken.put(
             folder,
-            ObjectStoreFailure.loss(
+            ObjectStoreFailure.unreadable(
                 "the export at %s is not whole: %s".formatted(place.urlOf(folder), gap)));
       }
     });
@@ -130,7 +130,7 @@ final class JobMarks {
         end = name.lastIndexOf('/', end - 2) + 1;
         String staging = stagings.get(name.substring(0, end));
         if (staging != null) {
-          return ObjectStoreFailure.loss(
+          return ObjectStoreFailure.unreadable(
               "%s may be only a part of a job's files, since %s shows one that has not ended or has died; wait for it, or delete what it has left"
                   .formatted(place.urlOf(name), place.urlOf(staging)));
         }

@@ -109,7 +109,7 @@ final class ListRevision {
 
   /** Returns why the first file was left out that may repeat another, if any was. */
   List<ObjectStoreFailure> refusals() {
-    return refusal == null ? List.of() : List.of(ObjectStoreFailure.loss(refusal));
+    return refusal == null ? List.of() : List.of(ObjectStoreFailure.unreadable(refusal));
   }
 
   List<Doubt> doubts() {

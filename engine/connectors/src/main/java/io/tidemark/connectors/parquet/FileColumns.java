@@ -40,7 +40,7 @@ public final class FileColumns {
     List<String> names = file.schema().getFields().stream().map(Type::getName).toList();
     fields = match(matcher, names);
     if (IntStream.of(fields).allMatch(field -> field < 0)) {
-      throw ObjectStoreFailure.loss(
+      throw ObjectStoreFailure.unreadable(
           "%s has none of the columns; its own are %s"
               .formatted(file.url, names.stream().limit(20).collect(Collectors.joining(", "))));
     }

@@ -78,13 +78,14 @@ public final class ParquetInput {
       throw e;
     } catch (PagesTooLarge e) {
       if (e.isForGood()) {
-        throw ObjectStoreFailure.loss("%s cannot be read: %s".formatted(url, e.getMessage()));
+        throw ObjectStoreFailure.unreadable("%s cannot be read: %s".formatted(url, e.getMessage()));
       }
       throw e;
     } catch (IOException | SqlException e) {
-      throw ObjectStoreFailure.loss("%s cannot be read: %s".formatted(url, e.getMessage()));
+      throw ObjectStoreFailure.unreadable("%s cannot be read: %s".formatted(url, e.getMessage()));
     } catch (RuntimeException | StackOverflowError e) {
-      throw ObjectStoreFailure.loss("%s cannot be read: it is damaged (%s)".formatted(url, e));
+      throw ObjectStoreFailure.unreadable(
+          "%s cannot be read: it is damaged (%s)".formatted(url, e));
     }
   }
 

@@ -196,7 +196,7 @@ public final class StateReuse {
     KeptState state =
         new KeptState(
             old.id(), List.of(), List.copyOf(sink.reads()), List.of(), List.of(), shardCount);
-    return sink.inheriting(sink.plan(), sink.layoutVersion(), state).startingAt(old.starts());
+    return sink.inheriting(sink.plan(), sink.layoutVersion(), state).countingLike(old, _ -> true);
   }
 
   /** Puts the build's relations back into the statement, under the ids that they had there. */
@@ -223,7 +223,7 @@ public final class StateReuse {
                 i,
                 ((Relation.View) version)
                     .inheriting(same.plan(), same.layoutVersion(), same.inheritance())
-                    .startingAt(same.starts())
+                    .countingLike(same, _ -> true)
                     .withGraph(same.graph()));
           }
         }
@@ -460,12 +460,7 @@ public final class StateReuse {
             .filter(error -> SkippedRows.areKept(view) && kept.containsValue(error.operator() - 1))
             .map(failures::asExample)
             .toList();
-    Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());
-    starts.keySet().retainAll(spared);
-    spared.stream()
-        .filter(id -> catalog.get(id) instanceof Relation.Source && old.hasUnknownStart(id))
-        .forEach(source -> starts.put(source, List.of()));
-    return keeping(view, kept, spared, skipped, provisos).startingAt(starts);
+    return keeping(view, kept, spared, skipped, provisos).countingLike(old, spared::contains);
   }
 
   private Relation.View keeping(

@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restoredFrom in a restored cluster, where the prefix stood that it came from. It may take
  *     that prefix over if nothing has been added since.
+ * @param begunAt the last {@link #address} at which this cluster has seen a manifest of it
  */
 public record BackupDefinition(
-    String name, Map<String, String> options, boolean paused, @Nullable String restoredFrom) {
+    String name,
+    Map<String, String> options,
+    boolean paused,
+    @Nullable String restoredFrom,
+    @Nullable String begunAt) {
   public static final String URL = "url";
   public static final String ENDPOINT = "endpoint";
   public static final String REGION = "region";
@@ -39,7 +44,7 @@ public record BackupDefinition(
 
   /** Returns a new backup. */
   public static BackupDefinition of(String name, Map<String, String> options) {
-    return new BackupDefinition(name, options, false, null);
+    return new BackupDefinition(name, options, false, null, null);
   }
 
   /**
@@ -142,7 +147,7 @@ public record BackupDefinition(
   }
 
   public BackupDefinition withOptions(Map<String, String> others) {
-    return new BackupDefinition(name, others, paused, restoredFrom);
+    return new BackupDefinition(name, others, paused, restoredFrom, begunAt);
   }
 
   /** Returns the backup with some other options. An empty value removes one. */
@@ -161,11 +166,21 @@ public record BackupDefinition(
     if (Objects.equals(options.get(ACCESS_KEY_ID), access.get(ACCESS_KEY_ID))) {
       SECRETS.forEach(option -> secrets.put(option, access.getOrDefault(option, "")));
     }
-    return new BackupDefinition(name, OptionValues.changed(options, secrets), paused, standing);
+    return new BackupDefinition(
+        name, OptionValues.changed(options, secrets), paused, standing, null);
   }
 
   public BackupDefinition withPaused(boolean nowPaused) {
-    return new BackupDefinition(name, options, nowPaused, restoredFrom);
+    return new BackupDefinition(name, options, nowPaused, restoredFrom, begunAt);
+  }
+
+  /** Returns whether a store without its manifests has lost them, or is not its store. */
+  public boolean hasBegun() {
+    return address().equals(begunAt);
+  }
+
+  public BackupDefinition begun() {
+    return new BackupDefinition(name, options, paused, restoredFrom, address());
   }
 
   /** Leaves out the options, some of which are secrets. */

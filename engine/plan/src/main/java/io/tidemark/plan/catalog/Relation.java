@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -279,6 +281,8 @@ public sealed interface Relation {
    * @param graph what runs, and never changes. It is null until the statement is submitted.
    * @param oldOperators those that are wrong if 0.3.0 or earlier gave them certain rows, counted
    *     from 1. Only the upgrade reads this.
+   * @param gaps the offsets of each source of files that it was built without, as their files had
+   *     gone. Release 0.6.0 recorded a start instead, and not what it left out.
    */
   @RecordBuilder
   record View(
@@ -296,7 +300,8 @@ public sealed interface Relation {
       List<ColumnDefault> defaults,
       @Nullable StoredGraph graph,
       List<Defect> defects,
-      List<Integer> oldOperators)
+      List<Integer> oldOperators,
+      Map<RelationId, List<SourceGaps.Gap>> gaps)
       implements Derived, RelationViewBuilder.With {
     /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
     public static final int LAYOUT_VERSION = 2;
@@ -332,7 +337,8 @@ public sealed interface Relation {
           List.of(),
           null,
           List.of(),
-          List.of());
+          List.of(),
+          Map.of());
     }
 
     /** Makes a view that is never bound again. */
@@ -359,7 +365,8 @@ public sealed interface Relation {
           List.of(),
           null,
           List.of(),
-          List.of());
+          List.of(),
+          Map.of());
     }
 
     /**
@@ -397,6 +404,33 @@ public sealed interface Relation {
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
       return withStarts(offsets);
+    }
+
+    /** Returns it with the starts and gaps that another has in some sources, and no others. */
+    public View countingLike(View other, Predicate<RelationId> sources) {
+      return withStarts(only(other.starts, sources, Map.of()))
+          .withGaps(only(other.gaps, sources, Map.of()));
+    }
+
+    /** Returns it with the starts and gaps that its build has chosen for what it has to read. */
+    public View backfilledFrom(
+        Map<RelationId, List<Long>> chosenStarts,
+        Map<RelationId, List<SourceGaps.Gap>> chosenGaps) {
+      Predicate<RelationId> isSpared = Predicate.not(backfills()::contains);
+      return withStarts(only(starts, isSpared, chosenStarts))
+          .withGaps(only(gaps, isSpared, chosenGaps));
+    }
+
+    private static <T> Map<RelationId, T> only(
+        Map<RelationId, T> all, Predicate<RelationId> sources, Map<RelationId, T> further) {
+      Map<RelationId, T> kept = new TreeMap<>(all);
+      kept.keySet().removeIf(sources.negate());
+      kept.putAll(further);
+      return kept;
+    }
+
+    public List<SourceGaps.Gap> gapsIn(RelationId source) {
+      return gaps.getOrDefault(source, List.of());
     }
 
     /**

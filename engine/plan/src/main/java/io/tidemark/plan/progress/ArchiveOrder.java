@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param agreed see {@link ArchiveStanding.Extent}
  * @param refusal why those offsets may never grow, or null
  * @param mayCollect false while a backfill may need what has expired
+ * @param agreedMillis the time on which the cluster's clocks agree
  */
 public record ArchiveOrder(
     Relation.Source source,
@@ -28,10 +29,21 @@ public record ArchiveOrder(
     long[] archived,
     long[] agreed,
     @Nullable String refusal,
-    boolean mayCollect) {
+    boolean mayCollect,
+    long agreedMillis) {
   /** Tells the source from all others, also from itself in a restored copy. */
   public long writer() {
     return cluster + source.id().value();
+  }
+
+  /** Returns the time for a file's date. No single clock that is behind makes it expire early. */
+  public long latestMillis(long ownMillis) {
+    return Math.max(agreedMillis, ownMillis);
+  }
+
+  /** Returns the time by which files expire. No single clock that is ahead deletes any. */
+  public long earliestMillis(long ownMillis) {
+    return Math.min(agreedMillis, ownMillis);
   }
 
   /** Returns 0 if that is not known. */

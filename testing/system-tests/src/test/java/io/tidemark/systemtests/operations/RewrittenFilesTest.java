@@ -14,7 +14,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -216,6 +219,65 @@ class RewrittenFilesTest {
     Files.move(Files.write(draft, bytes), folder.resolve("2.parquet"));
     assertRefused("rotten", "2.parquet cannot be read: it is damaged, since column id has a value");
     assertThat(run(sql, "TABLE rotten_totals")).isEqualTo(totalsOf(200));
+  }
+
+  @Test
+  void aViewThatWasBuiltWithoutAFileCannotStandInForOneThatHasIt() throws Exception {
+    Path folder = begin("lacking");
+    Path aside = Files.move(folder.resolve("old/0.parquet"), dir.resolve("lacked"));
+    run(sql, "BEGIN");
+    run(sql, totals("partial WITH (history = 'available')", "lacking"));
+    run(sql, "CREATE TABLE beside_partial (n int)");
+    run(sql, "COMMIT");
+    String through = "CREATE OR REPLACE MATERIALIZED VIEW lacking_totals AS TABLE partial";
+    assertFails(sql, through, "55000", "\"partial\" lacks a part of the history");
+
+    // Its next versions owe only what it has, whether they keep its state or not.
+    run(
+        sql,
+        "CREATE OR REPLACE MATERIALIZED VIEW partial AS SELECT '' || max(id) AS t FROM lacking");
+    run(
+        sql,
+        "CREATE OR REPLACE MATERIALIZED VIEW partial AS SELECT max(id) || '!' AS t FROM lacking");
+    assertThat(run(sql, "TABLE partial")).isEqualTo("199!");
+    Files.move(aside, folder.resolve("old/0.parquet"));
+    assertFails(sql, through, "55000", "\"partial\" lacks a part of the history");
+    assertThat(run(sql, "TABLE lacking_totals")).isEqualTo(totalsOf(200));
+
+    run(sql, totals("partial", "lacking").replace("CREATE", "CREATE OR REPLACE"));
+    run(sql, through);
+    assertThat(run(sql, "TABLE lacking_totals")).isEqualTo(totalsOf(200));
+  }
+
+  @Test
+  void availableHistoryLeavesOutNoFileThatIsStillListed() throws Exception {
+    Path folder = dir.resolve("unsound");
+    Path file = writeIds(folder.resolve("0.parquet"), 0, 30_000);
+    run(sql, source("unsound", "id bigint", folder));
+    run(sql, totals("sound", "unsound"));
+
+    byte[] intact = Files.readAllBytes(file);
+    FileTime written = Files.getLastModifiedTime(file);
+    byte[] damaged = intact.clone();
+    Arrays.fill(damaged, 4, 40, (byte) -1);
+    Files.setLastModifiedTime(Files.write(file, damaged), written);
+    assertRefused("unsound", "0.parquet cannot be read");
+    run(sql, source("unsound_first", "id bigint", folder));
+    assertRefused("unsound_first", "0.parquet cannot be read");
+    Files.setLastModifiedTime(Files.write(file, intact), written);
+
+    Path aside = Files.move(folder, dir.resolve("unmounted"));
+    assertRefused("unsound", "not mounted");
+    Files.createDirectory(folder);
+    assertRefused("unsound", "name them in the option expired_files");
+    run(sql, "ALTER SOURCE unsound SET (expired_files = '*')");
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW emptied WITH (history = 'available') AS SELECT count(*) FROM unsound");
+    assertThat(run(sql, "TABLE emptied")).isEqualTo("0");
+    Files.move(aside, folder, StandardCopyOption.REPLACE_EXISTING);
+    run(sql, totals("mounted WITH (history = 'available')", "unsound"));
+    assertThat(run(sql, "TABLE mounted")).isEqualTo(totalsOf(30_000));
   }
 
   /** Makes a source of two files, and its view. */
