@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
 import java.io.IOException;
@@ -20,6 +21,34 @@ class FetchingTest extends GatewayFixture {
     }
 
     assertThat(idleSinceMicros()).isGreaterThan(before);
+  }
+
+  @Test
+  void aFetchThatTheClientGivesUpLeavesItsCursorBehindItsRows() throws IOException {
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT n FROM numbers");
+    for (String step : List.of("NEXT 1", "2 2", "NEXT 4")) {
+      String[] parts = step.split(" ", -1);
+      assertThat(client.parse("", "FETCH " + parts[0] + " FROM c").bind("", "").execute("", 1).sync())
+          .contains("row " + parts[1]);
+    }
+    assertThat(client.value("FETCH c")).isEqualTo("5");
+  }
+
+  @Test
+  void aPortalGoesByThePathOfItsBind() throws IOException {
+    client.query("BEGIN");
+    client.parse("", "SELECT n FROM numbers").bind("found", "").sync();
+    client.query("SET LOCAL search_path = elsewhere");
+    assertThat(client.execute("found", 1).sync()).contains("row 1");
+  }
+
+  @Test
+  void aPortalIsNotRunAtAnotherPinThanThatOfItsBind() throws IOException {
+    String pin = client.value("SELECT pin_epoch()");
+    client.query("BEGIN");
+    client.parse("", "SELECT n FROM numbers").bind("present", "").sync();
+    client.query("SET LOCAL read_epoch = " + pin);
+    assertThat(client.execute("present", 1).sync()).contains("ERROR 55000");
   }
 
   /** Counted from the start of its query, since both times are converted by a moving clock. */

@@ -30,4 +30,9 @@ public interface Execution extends Cursor {
       }
     };
   }
+
+  /** Says that the client has all rows that it has asked for, and may never ask for more. */
+  default void suspend() {
+    rest();
+  }
 }

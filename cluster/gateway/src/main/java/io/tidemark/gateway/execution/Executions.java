@@ -45,6 +45,13 @@ public final class Executions {
         session.transaction().keepForQuery(planning.snapshot());
       }
     }
+    if (!alone
+        && restriction != null
+        && restriction.masking() != null
+        && (plan.statement() instanceof Statement.Ddl
+            || plan.statement() instanceof Statement.Update)) {
+      session.transaction().mask(restriction.masking());
+    }
     return switch (plan.statement()) {
       case Statement.Query _ when plan.calls().isEmpty() ->
           new Reading(Reads.open(session, planning, parameters), false);
@@ -75,11 +82,11 @@ public final class Executions {
       case Statement.Write write -> {
         Reads.checkStaleness(session, write, planning.snapshot());
         yield Restriction.over(
-            Writes.start(session, planning, write, parameters, alone), restriction);
+            () -> Writes.start(session, planning, write, parameters, restriction, alone), restriction);
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl ->
-          Restriction.over(Definitions.start(session, planning, ddl, alone), restriction);
+          Restriction.over(() -> Definitions.start(session, planning, ddl, alone), restriction);
       case SessionStatement.Begin begin -> {
         change(session, variables -> variables.set(begin.modes(), false));
         session.begin();
@@ -129,7 +136,13 @@ public final class Executions {
       case SessionStatement.Execute _ -> throw SqlException.unsupported("EXECUTE of an EXECUTE");
       case SessionStatement.Deallocate(var name) -> deallocate(session, name);
       case SessionStatement.DiscardAll _ -> discardAll(session);
-      case SessionStatement.Nothing(var tag) -> Execution.done(tag);
+      case SessionStatement.Nothing(var tag) -> {
+        if (plan.creation() != null) {
+          Writes.checkWritable(session);
+          session.transaction().defer(plan.creation(), session.author(), planning.snapshot());
+        }
+        yield Execution.done(tag);
+      }
     };
   }
 

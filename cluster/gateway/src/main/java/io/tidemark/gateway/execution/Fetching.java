@@ -19,6 +19,7 @@ final class Fetching implements Execution {
   private final SessionStatement.Fetch fetch;
   private long taken;
   private boolean isDone;
+  private boolean isSuspended;
 
   Fetching(Session session, SessionStatement.Fetch fetch) {
     this.fetch = fetch;
@@ -47,6 +48,7 @@ final class Fetching implements Execution {
 
   @Override
   public Step next() {
+    isSuspended = false;
     Step step = taken == fetch.count() ? Step.DONE : cursor.next(fetch.count() - taken);
     if (step instanceof Step.Rows(Batch rows)) {
       taken += rows.size();
@@ -69,10 +71,22 @@ final class Fetching implements Execution {
     return fetch.skips() ? "MOVE " + taken : "FETCH " + rowsSent;
   }
 
-  /** The client may lack rows that were taken, so no later FETCH may go on behind them. */
+  @Override
+  public void suspend() {
+    rest();
+    isSuspended = true;
+  }
+
+  /**
+   * A client that gives a FETCH up goes on behind its rows, as in PostgreSQL. After an error it may
+   * lack rows that it wanted, so no later FETCH may go on behind them.
+   */
   @Override
   public void close() {
-    if (!isDone) {
+    if (isSuspended) {
+      cursor.skip(fetch.count() - taken);
+      taken = fetch.count();
+    } else if (!isDone) {
       cursor.close();
     }
   }

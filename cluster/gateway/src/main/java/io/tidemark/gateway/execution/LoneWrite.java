@@ -63,23 +63,24 @@ final class LoneWrite implements Execution {
   /** Null while the statement is being bound again. */
   private @Nullable Execution attempt;
 
-  LoneWrite(Session session, Planning planning, Vector[] parameters) {
+  LoneWrite(Session session, Planning planning, Vector[] parameters, @Nullable Restriction restriction) {
     this.session = session;
     this.planning = planning;
     this.parameters = parameters;
     parameterTypes = planning.plan().parameterTypes();
     columns = planning.plan().columns();
     scans = columns != null;
-    attempt = start(parameters);
+    attempt = start(parameters, restriction);
   }
 
   @Override
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
-      Privileges.check(session, planning.plan());
+      Restriction restriction = Privileges.check(session, planning.plan());
       Reads.checkStaleness(
           session, (Statement.Write) planning.plan().statement(), planning.snapshot());
-      attempt = start(valuesForNewPlan());
+      // Its names may have come to stand for a view that hides rows.
+      attempt = Restriction.over(() -> start(valuesForNewPlan(), restriction), restriction);
     }
     return attempt != null;
   }
@@ -150,7 +151,7 @@ final class LoneWrite implements Execution {
     return constants == null ? parameters : constants;
   }
 
-  private Execution start(Vector[] values) {
+  private Execution start(Vector[] values, @Nullable Restriction restriction) {
     Statement.Write write = (Statement.Write) planning.plan().statement();
     Catalog catalog = planning.snapshot().catalog();
     deletesKeyedRows =
@@ -162,7 +163,7 @@ final class LoneWrite implements Execution {
       return reserve(write, (Relation.Table) catalog.get(write.table()));
     }
     QueryContext context =
-        Reads.context(planning.snapshot(), SessionCalls.withReadings(session, planning, values));
+        Reads.contextUnder(restriction, planning.snapshot(), SessionCalls.withReadings(session, planning, values));
     Executor background = session.services().background();
     LongConsumer memory = session.transaction().memory();
     Upload upload = session.transaction().newLoneUpload();

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Masking;
+import java.util.Collection;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.PendingDdl;
@@ -33,30 +35,25 @@ final class Privileges {
    * Throws unless the session may run the plan. Returns null if it may see all that comes of it.
    */
   static @Nullable Restriction check(Session session, Plan plan) {
-    // A role that has been lost must not keep the session from giving it up.
-    return check(
-        session,
-        staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor(),
-        plan);
+    // Neither a lost role nor DDL that has become impossible must keep the session from going on.
+    return staysInSession(plan.statement())
+        ? check(session.services().cluster(), Actor.of(session.principal()), plan)
+        : check(session, session.actor(), plan);
   }
 
   /** Does the same for a role that the session has had. */
   static @Nullable Restriction check(Session session, Actor actor, Plan plan) {
-    Cluster cluster = session.services().cluster();
-    PendingDdl ddl = session.transaction().ddl();
-    if (ddl == null) {
-      return check(cluster, actor, plan);
-    }
-    Restriction restriction = check(Authorizer.of(ddl.catalog(), actor), plan);
-    Authorizer.requireStill(cluster.newest().catalog(), actor, plan.needs(), ddl.start());
-    return restriction;
+    return needsNoJudge(actor, plan) ? null : check(session.judge(actor), plan);
+  }
+
+  /** The built-in user's DDL is judged when it is applied. */
+  private static boolean needsNoJudge(Actor actor, Plan plan) {
+    return actor.isBuiltIn() && plan.needs().links().isEmpty();
   }
 
   /** Does the same outside a transaction with DDL. */
   static @Nullable Restriction check(Cluster cluster, Actor actor, Plan plan) {
-    return actor.isBuiltIn()
-            && plan.needs().links().isEmpty()
-            && !(plan.statement() instanceof Statement.Ddl)
+    return needsNoJudge(actor, plan)
         ? null
         : check(Authorizer.of(cluster.newest().catalog(), actor), plan);
   }
@@ -70,12 +67,12 @@ final class Privileges {
     boolean hidesRows = !judge.seesBehind(plan.needs());
     if (hidesRows
         && plan.statement() instanceof Statement.ExplainAnalyze
-        && Restriction.namesPlainView(plan)) {
+        && Masking.of(plan) == Masking.BEHIND_PLAIN_VIEW) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
     }
-    return hidesRows || readsCatalog(plan) ? new Restriction(judge, plan, hidesRows) : null;
+    return hidesRows || readsCatalog(plan) ? new Restriction(judge, hidesRows ? Masking.of(plan) : null) : null;
   }
 
   /** Checks what a plan does besides using relations. */
@@ -87,10 +84,7 @@ final class Privileges {
     if (judge.rights().isAdministrator()) {
       return;
     }
-    if (plan.query() != null
-        ? plan.query().reads().contains(SystemRelations.SESSIONS.id())
-        : plan.statement() instanceof Statement.Insert insert
-            && Rels.scanned(insert.rows()).contains(SystemRelations.SESSIONS.id())) {
+    if (readsOf(plan).contains(SystemRelations.SESSIONS.id())) {
       judge.requireAdministrator("see other sessions");
     }
     String url =
@@ -99,14 +93,8 @@ final class Privileges {
           case Statement.CopyOut copy -> copy.options().get(BackupDefinition.URL);
           default -> null;
         };
-    if (url != null && url.startsWith("s3://")) {
-      // The node connects to whatever endpoint the statement names.
-      judge.require(
-          plan.statement() instanceof Statement.CopyIn
-              ? BuiltInRole.PG_CREATE_SOURCE
-              : BuiltInRole.PG_CREATE_SINK);
-    } else if (url != null) {
-      judge.requireAdministrator("name the nodes' folders");
+    if (url != null) {
+      judge.requireMayCopy(url, plan.statement() instanceof Statement.CopyIn);
     }
     for (SessionCall call : plan.calls()) {
       if (!isForEverybody(call)) {
@@ -140,8 +128,17 @@ final class Privileges {
     }
   }
 
+  private static Collection<RelationId> readsOf(Plan plan) {
+    if (plan.query() != null) {
+      return plan.query().reads();
+    }
+    return plan.statement() instanceof Statement.Insert insert
+        ? Rels.scanned(insert.rows())
+        : List.of();
+  }
+
   static boolean readsCatalog(Plan plan) {
-    for (RelationId id : plan.query() == null ? List.<RelationId>of() : plan.query().reads()) {
+    for (RelationId id : readsOf(plan)) {
       if (id.value() < Catalog.FIRST_USER_ID && CatalogSchema.find(id).isPresent()) {
         return true;
       }
@@ -149,16 +146,22 @@ final class Privileges {
     return false;
   }
 
-  /** A source's offsets are for those who may read it, or a view that shows its events. */
-  static void requireMayFollow(Session session, String source) {
+  /**
+   * A source's offsets are for those who may read it, or a view that shows its events. Returns null
+   * for the former, since the reason why it has stopped may quote an event.
+   */
+  static @Nullable Restriction requireMayFollow(Session session, String source) {
     Catalog newest = session.services().cluster().newest().catalog();
     Authorizer judge = Authorizer.of(newest, session.actor());
     Relation named = newest.find(source).orElse(null);
-    if (named != null
-        && newest.withDependents(named.id()).stream()
-            .noneMatch(each -> judge.allows(Needs.toRead(List.of(each), newest)))) {
+    if (named == null || judge.allows(Needs.toRead(List.of(named), newest))) {
+      return null;
+    }
+    if (newest.withDependents(named.id()).stream()
+        .noneMatch(each -> judge.allows(Needs.toRead(List.of(each), newest)))) {
       judge.require(Needs.toRead(List.of(named), newest));
     }
+    return new Restriction(judge, Masking.OF_WAIT);
   }
 
   private static boolean staysInSession(Statement statement) {

@@ -77,6 +77,14 @@ final class Reads {
                 : restriction.open(query, snapshot, parameters));
   }
 
+  /** Returns a context in which the catalog's tables have only what the user may see. */
+  static QueryContext contextUnder(
+      @Nullable Restriction restriction, Snapshot snapshot, Vector[] parameters) {
+    return restriction == null
+        ? context(snapshot, parameters)
+        : restriction.context(snapshot, parameters);
+  }
+
   static QueryContext context(Snapshot snapshot, Vector[] parameters) {
     return context(snapshot, parameters, snapshot::rows);
   }

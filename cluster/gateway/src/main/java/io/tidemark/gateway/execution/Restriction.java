@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Masking;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Permissions;
@@ -27,26 +28,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a statement may show to a user who does not read everything.
  *
- * @param hidesRows whether it touches rows that the user may not read
+ * @param masking is null unless it touches rows that the user may not read
  */
-public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
-  /** The SQLSTATE classes that tell of the session or the cluster, and never of a row. */
-  private static final Set<String> CLASSES_WITHOUT_VALUES =
-      Set.of("08", "28", "40", "53", "55", "57", "58", "72");
-
-  static boolean namesPlainView(Plan plan) {
-    return plan.needs().own().stream()
-        .anyMatch(need -> need.relation() instanceof Relation.PlainView);
-  }
-
-  /** Returns a write or DDL whose errors show only what they may. */
-  static Execution over(Execution change, @Nullable Restriction restriction) {
-    return restriction == null
-        ? change
-        : new Execution() {
+public record Restriction(Authorizer judge, @Nullable Masking masking) {
+  /** Starts a statement whose errors show only what they may. */
+  static Execution over(Supplier<Execution> start, @Nullable Restriction restriction) {
+    if (restriction == null) {
+      return start.get();
+    }
+    Execution change = restriction.discreetly(start);
+    return new Execution() {
           @Override
           public Step next() {
             return restriction.discreetly(change::next);
+          }
+
+          @Override
+          public void rest() {
+            change.rest();
           }
 
           @Override
@@ -67,7 +66,7 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   }
 
   Cursor open(PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
-    QueryContext context = Reads.context(snapshot, parameters, table -> rows(table, snapshot));
+    QueryContext context = context(snapshot, parameters);
     Cursor cursor = discreetly(() -> query.open(context));
     return new Cursor() {
       @Override
@@ -102,6 +101,10 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
     };
   }
 
+  QueryContext context(Snapshot snapshot, Vector[] parameters) {
+    return Reads.context(snapshot, parameters, table -> rows(table, snapshot));
+  }
+
   private CompletableFuture<Batch> rows(Relation.Virtual table, Snapshot snapshot) {
     return CatalogSchema.find(table.id()).isEmpty()
         ? snapshot.rows(table)
@@ -118,31 +121,7 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
     try {
       return step.get();
     } catch (SqlException e) {
-      throw hidesRows ? withoutValues(e, plan) : e;
+      throw masking == null ? e : masking.apply(e);
     }
-  }
-
-  /** An error inside a view quotes the values that caused it, which may be anybody's. */
-  static SqlException withoutValues(SqlException error, Plan plan) {
-    if (plan.statement() instanceof Statement.Update) {
-      return error.state() == SqlState.UNIQUE_VIOLATION
-          ? new SqlException(error.state(), "duplicate key value violates unique constraint")
-          : error;
-    }
-    String kind = error.state().code().substring(0, 2);
-    boolean mayQuote =
-        error.state() != SqlState.CANNOT_CONNECT_NOW
-            && (error.origin() == SqlException.Origin.VIEW
-                || (!CLASSES_WITHOUT_VALUES.contains(kind)
-                    && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
-                    && (plan.statement() instanceof Statement.Ddl
-                        ? kind.startsWith("2") && !kind.equals("2B")
-                        : namesPlainView(plan))));
-    return mayQuote
-        ? new SqlException(
-            error.state(),
-            error.state().name().toLowerCase(Locale.ROOT).replace('_', ' ')
-                + " while reading a view; only those who may read its inputs see the details")
-        : error;
   }
 }

@@ -62,6 +62,9 @@ final class SessionCalls {
   private final List<Vector> parameters;
   private final long startNanos = System.nanoTime();
 
+  /** What the user may see of the source that is awaited. */
+  private @Nullable Restriction ofWait;
+
   private SessionCalls(Session session, Planning planning, Vector[] parameters) {
     this.session = session;
     this.planning = planning;
@@ -157,9 +160,9 @@ final class SessionCalls {
               ? afterChange(cluster.release(number(arguments[0])), withResult)
               : withResult.apply(false);
       case WAIT_FOR_OFFSET ->
-          Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
+          afterWait(waitForOffset(arguments), withResult);
       case WAIT_FOR_LSN ->
-          Pending.afterCancellable(waitForLsn(arguments), _ -> withResult.apply(true));
+          afterWait(waitForLsn(arguments), withResult);
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
       case CURRENT_SETTING, CURRENT_USER, SESSION_USER, PG_BACKEND_PID, VERSION ->
@@ -207,6 +210,11 @@ final class SessionCalls {
     }
     planning.holdEpoch();
     return planning.snapshot().backupPage(shard, ((BytesVector) arguments[1]).bytes(0));
+  }
+
+  private Execution afterWait(
+      CompletableFuture<Void> wait, Function<@Nullable Object, Execution> sequel) {
+    return Restriction.over(() -> Pending.afterCancellable(wait, _ -> sequel.apply(true)), ofWait);
   }
 
   private Execution pin(Function<@Nullable Object, Execution> sequel) {
@@ -285,7 +293,7 @@ final class SessionCalls {
             .findFirst()
             .map(Relation::name)
             .orElse(written);
-    Privileges.requireMayFollow(session, source);
+    ofWait = Privileges.requireMayFollow(session, source);
     planning.close();
     return source;
   }

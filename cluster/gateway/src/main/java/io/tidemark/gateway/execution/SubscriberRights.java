@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.gateway.session.Masking;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Rights;
@@ -21,11 +22,13 @@ final class SubscriberRights {
   private final Cluster cluster;
   private final Actor actor;
   private final Plan plan;
+  private final long plannedVersion;
   private final long firstVersion;
   private volatile long checkedVersion = -1;
   private volatile @Nullable Checked checkedEpoch;
 
-  SubscriberRights(Cluster cluster, Actor actor, Plan plan) {
+  SubscriberRights(Cluster cluster, Actor actor, Plan plan, long plannedVersion) {
+    this.plannedVersion = plannedVersion;
     this.cluster = cluster;
     this.actor = actor;
     this.plan = plan;
@@ -64,11 +67,13 @@ final class SubscriberRights {
     }
   }
 
-  /** Its views may have been replaced, so any of them may hide rows. */
+  /** After any DDL, each of its names may have stood for a view that hides rows. */
   SqlException asShown(SqlException error) {
-    Rights rights = Rights.of(cluster.newest().catalog(), actor.role());
-    return rights.has(BuiltInRole.PG_READ_ALL_DATA)
-        ? error
-        : Restriction.withoutValues(error, plan);
+    Catalog newest = cluster.newest().catalog();
+    if (Rights.of(newest, actor.role()).has(BuiltInRole.PG_READ_ALL_DATA)) {
+      return error;
+    }
+    return (newest.version() == plannedVersion ? Masking.of(plan) : Masking.BEHIND_PLAIN_VIEW)
+        .apply(error);
   }
 }

@@ -85,12 +85,12 @@ public record Subscribing(
             statement.query().columns(),
             new Outlook(
                 settings.zone(),
-                session.pathIn(planning.snapshot().catalog()),
+                planning.pathIn(planning.snapshot().catalog()),
                 Actor.BUILT_IN,
                 namesOf(planning.plan())),
             readings(session, planning, parameters));
     SubscriberRights rights =
-        new SubscriberRights(session.services().cluster(), session.actor(), planning.plan());
+        new SubscriberRights(session.services().cluster(), session.actor(), planning.plan(), planning.snapshot().catalog().version());
     rights.checkRunning();
     Subscription subscription =
         new Subscription(

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -39,6 +40,7 @@ final class Writes {
       Planning planning,
       Statement.Write write,
       Vector[] parameters,
+      @Nullable Restriction restriction,
       boolean alone) {
     checkWritable(session);
     Returning returning = planning.plan().returning();
@@ -50,15 +52,15 @@ final class Writes {
     if (creation != null) {
       transaction.defer(creation, session.author(), planning.snapshot());
     } else if (alone) {
-      return new LoneWrite(session, planning, parameters);
+      return new LoneWrite(session, planning, parameters, restriction);
     }
     Snapshot snapshot = planning.snapshot();
     Catalog catalog = transaction.catalogForWrites(snapshot);
     QueryContext context =
-        Reads.context(snapshot, SessionCalls.withReadings(session, planning, parameters));
+        Reads.contextUnder(restriction, snapshot, SessionCalls.withReadings(session, planning, parameters));
     Executor background = session.services().background();
     transaction.keep(snapshot);
-    transaction.claims().add(session.actor(), planning.plan().needs());
+    transaction.claim(session.actor(), planning.plan());
     Transaction writes = transaction.writes();
     if (returning != null) {
       return Pending.afterCancellable(
@@ -87,7 +89,7 @@ final class Writes {
     Catalog catalog = session.transaction().catalogForWrites(planning.snapshot());
     Relation.Table table = (Relation.Table) catalog.get(copy.table());
     session.transaction().keep(planning.snapshot());
-    session.transaction().claims().add(session.actor(), planning.plan().needs());
+    session.transaction().claim(session.actor(), planning.plan());
     Transaction writes = session.transaction().writes();
     Zone zone = session.variables().current().zone();
     if (copy.options().containsKey(BackupDefinition.URL)) {

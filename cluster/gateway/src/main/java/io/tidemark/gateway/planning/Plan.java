@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param needs the privileges that its user must have
  * @param warnings what each run tells the client
  * @param creation see {@link BoundStatement#creation}
+ * @param asksForRights see {@link BoundStatement#asksForRights}
  * @param bytes about how much heap it takes beyond its text, as by a {@code *} or through a view,
  *     and again as much for each run
  */
@@ -53,6 +54,7 @@ public record Plan(
     List<SqlException> warnings,
     Statement.@Nullable Create creation,
     @Nullable Returning returning,
+    boolean asksForRights,
     long bytes) {
   /** What the objects take that every plan has. */
   static final long LEAST_BYTES = 1 << 10;
@@ -78,6 +80,7 @@ public record Plan(
         List.of(),
         null,
         null,
+        false,
         0);
   }
 
@@ -98,6 +101,7 @@ public record Plan(
         bound.warnings(),
         bound.creation(),
         plan.returning,
+        bound.asksForRights(),
         Math.max(
             LEAST_BYTES,
             bytesOf(
@@ -174,6 +178,7 @@ public record Plan(
             List.of(),
             null,
             returning,
+            false,
             0);
       }
       case Statement.CopyIn _ -> new Plan(statement, types, null, null, List.of(), true);
@@ -262,6 +267,7 @@ public record Plan(
         warnings,
         creation,
         returning,
+        asksForRights,
         bytes);
   }
 

@@ -153,9 +153,7 @@ public final class Template {
     SequencedMap<Outlook, CompletableFuture<Plan>> plans = latest.plans;
     CompletableFuture<Plan> plan = plans.get(outlook);
     if (plan == null || SharedWork.wasRefused(plan)) {
-      plan =
-          SharedWork.start(
-              () -> Plan.of(parsed.bind(catalog, declaredTypes, outlook), catalog), planners);
+      plan = planOnce(catalog, outlook);
       unpaid.add(this, plan);
       plans.put(outlook, plan);
       if (plans.size() > MAX_OUTLOOKS) {
@@ -166,6 +164,12 @@ public final class Template {
     return plan;
   }
 
+  /** Returns a plan that is neither kept nor shared. */
+  public CompletableFuture<Plan> planOnce(Catalog catalog, Outlook outlook) {
+    return SharedWork.start(
+        () -> Plan.of(parsed.bind(catalog, declaredTypes, outlook), catalog), planners);
+  }
+
   private @Nullable CompletableFuture<Plan> planLocally() {
     if (parsed.isPersonal()) {
       // With IF EXISTS it would find nothing to do in the empty catalog.
@@ -173,7 +177,7 @@ public final class Template {
     }
     try {
       BoundStatement bound = parsed.bind(Catalog.EMPTY, declaredTypes);
-      return Plan.isLocal(bound.statement())
+      return Plan.isLocal(bound.statement()) && bound.creation() == null
           ? CompletableFuture.completedFuture(Plan.of(bound, Catalog.EMPTY))
           : null;
     } catch (SqlException needsCatalog) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import java.util.List;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
@@ -84,7 +85,7 @@ public final class ChangeSender {
         request -> services.cluster().write(request, stop, lockTimeout);
     return track(
         claims
-            .confirm(services, null)
+            .confirm(services, List.of())
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(send)

@@ -42,7 +42,7 @@ record DdlCommit(
     }
     Statement.Steps steps = pending.asTransaction(token, true).by(author);
     return claims
-        .confirm(services, pending.start())
+        .confirm(services, pending.steps())
         .thenCompose(_ -> services.sourceChecks().apply(steps, pending.start(), pending.catalog()))
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),

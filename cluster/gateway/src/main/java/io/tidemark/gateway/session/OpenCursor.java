@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.futures.ClientFutures;
+import com.google.common.math.LongMath;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.TextMemory;
@@ -38,6 +40,7 @@ public final class OpenCursor implements AutoCloseable {
   private @Nullable Cursor rows;
   private @Nullable Batch batch;
   private int row;
+  private long toSkip;
   private boolean isClosed;
   private boolean isCommitted;
 
@@ -114,6 +117,12 @@ public final class OpenCursor implements AutoCloseable {
       batch = next;
       row = 0;
     }
+    if (toSkip > 0) {
+      int skipped = (int) Math.min(toSkip, batch.size() - row);
+      row += skipped;
+      toSkip -= skipped;
+      return new Step.Wait(ClientFutures.NOW);
+    }
     int count = (int) Math.min(most, batch.size() - row);
     Vector[] copies = Batch.vectorsOf(columns().stream().map(Column::type).toList());
     for (int column = 0; column < copies.length; column++) {
@@ -123,6 +132,11 @@ public final class OpenCursor implements AutoCloseable {
     }
     row += count;
     return new Step.Rows(new Batch(copies, count));
+  }
+
+  /** Has the next FETCH pass over some rows first. */
+  public void skip(long rowCount) {
+    toSkip = LongMath.saturatedAdd(toSkip, rowCount);
   }
 
   /** Says that the next rows wait for the client. */

@@ -2,6 +2,9 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.planning.Plan;
+import java.util.EnumSet;
+import java.util.Set;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
@@ -43,6 +46,7 @@ public final class OpenTransaction implements AutoCloseable {
   private @Nullable Transaction writes;
   private TablesRead reads = new TablesRead();
   private Claims claims = new Claims();
+  private final Set<Masking> maskings = EnumSet.noneOf(Masking.class);
   private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
   private boolean wroteSinceDdl;
@@ -147,7 +151,21 @@ public final class OpenTransaction implements AutoCloseable {
     return writes;
   }
 
-  public Claims claims() {
+  /** Notes what a write has needed, which must last until the commit. */
+  public void claim(Actor actor, Plan plan) {
+    claims.add(actor, plan, ddl == null ? 0 : ddl.steps().size());
+  }
+
+  /** Notes that errors of the commit may quote rows that a statement's user may not read. */
+  public void mask(Masking masking) {
+    maskings.add(masking);
+  }
+
+  List<Masking> maskings() {
+    return List.copyOf(maskings);
+  }
+
+  Claims claims() {
     return claims;
   }
 
@@ -195,13 +213,13 @@ public final class OpenTransaction implements AutoCloseable {
       committed = epoch.catalog();
       ddl = new PendingDdl(epoch.catalog());
     }
-    ddl.add(statement, actor);
+    ddl.add(statement, actor, services.cluster().newest().catalog());
     wroteSinceDdl = false;
   }
 
   /** A key decides how rows are stored, so a table can get one only before it has any. */
   public void addKey(SessionStatement.AddKey key) {
-    if (ddl == null || wroteSinceDdl || !ddl.addKey(key)) {
+    if (ddl == null || wroteSinceDdl || !ddl.addKey(key, services.cluster().newest().catalog())) {
       throw SqlException.unsupported(
           "adding a PRIMARY KEY, other than directly after its CREATE TABLE and in the same transaction,");
     }
@@ -267,6 +285,7 @@ public final class OpenTransaction implements AutoCloseable {
     committed = null;
     claims = new Claims();
     reads = new TablesRead();
+    maskings.clear();
     savepoints.clear();
   }
 }

@@ -2,6 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.access.Permissions;
+import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.access.Authorizer;
@@ -44,19 +46,58 @@ public final class PendingDdl {
   private Catalog beforeLastStep;
   private int changesOfRelations;
 
+  /** The steps so far on a newer catalog, or null while {@link #catalog} has the same rights. */
+  private @Nullable StepRunner rerun;
+
+  private int stepsRerun;
+
+  /** The newest catalog that has been judged by, and the one that the steps were last run on. */
+  private long judgedVersion;
+
+  private Catalog base;
+
   PendingDdl(Catalog committed) {
     catalog = committed;
     beforeLastStep = committed;
     this.committed = committed;
+    base = committed;
+    judgedVersion = committed.version();
   }
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
-  void add(Statement.Ddl ddl, Actor actor) {
-    ddl.parts().forEach(part -> addPart(part, actor));
+  void add(Statement.Ddl ddl, Actor actor, Catalog newest) {
+    ddl.parts().forEach(part -> addPart(part, actor, newest));
   }
 
-  private void addPart(Statement.Ddl ddl, Actor actor) {
-    Authorizer.of(catalog, actor).require(ddl);
+  /**
+   * Returns the judge of the transaction's next statement. It goes by the newest catalog with the
+   * steps so far, since others may have changed rights after the transaction's epoch.
+   *
+   * @throws SqlException if a step is no longer allowed or possible, as the commit would
+   */
+  public Authorizer judge(Actor actor, Catalog newest) {
+    if (newest.version() != judgedVersion && !Permissions.areAlike(base, newest)) {
+      base = newest;
+      rerun = new StepRunner(newest, List.of(), false);
+      stepsRerun = 0;
+    }
+    judgedVersion = newest.version();
+    if (rerun == null) {
+      return Authorizer.of(catalog, actor);
+    }
+    for (; stepsRerun < steps.size(); stepsRerun++) {
+      rerun.run(steps.get(stepsRerun));
+    }
+    return Authorizer.of(rerun.catalog(), actor).renumbering(rerun.renumbering(catalog.nextId()));
+  }
+
+  /** Returns the statements so far, with the ids that later ones know. */
+  List<Statement.Step> steps() {
+    return steps;
+  }
+
+  private void addPart(Statement.Ddl ddl, Actor actor, Catalog newest) {
+    (actor.isBuiltIn() ? Authorizer.of(catalog, actor) : judge(actor, newest)).require(ddl);
     if (!(ddl instanceof AccessChange.ChangeUser
             || ddl instanceof AccessChange.ChangeMembers
             || ddl instanceof AccessChange.ChangeRights)
@@ -73,7 +114,7 @@ public final class PendingDdl {
   }
 
   /** Puts a key into the last statement, and returns false unless that has created its table. */
-  boolean addKey(SessionStatement.AddKey key) {
+  boolean addKey(SessionStatement.AddKey key, Catalog newest) {
     if (beforeLastStep.find(key.table()).isPresent()
         || !(steps.getLast().ddl() instanceof Statement.Create(Relation.Table table, _, _))) {
       return false;
@@ -84,12 +125,17 @@ public final class PendingDdl {
             .sorted()
             .toList();
     catalog = beforeLastStep;
+    if (rerun != null) {
+      rerun = new StepRunner(base, List.of(), false);
+      stepsRerun = 0;
+    }
     addPart(
         new Statement.Create(
             table.withPrimaryKey(key.columns()).withNotNull(notNull).withGivenKeyName(key.name()),
             false,
             false),
-        requireNonNull(steps.removeLast().actor()));
+        requireNonNull(steps.removeLast().actor()),
+        newest);
     return true;
   }
 
@@ -110,7 +156,7 @@ public final class PendingDdl {
    */
   Statement.Steps withoutWrites(long token) {
     Statement.Step first = steps.getFirst();
-    return steps.size() == 1 && !first.ddl().added().isEmpty()
+    return steps.size() == 1 && !first.ddl().added().isEmpty() && !first.foundItsRelation()
         ? Statement.Steps.around(first.ddl()).by(requireNonNull(first.actor()))
         : asTransaction(token, false);
   }

@@ -2,6 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.Future;
+import java.util.Set;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -54,6 +56,12 @@ public final class Planning implements AutoCloseable {
 
   /** Whether it is bound for its user alone, since the plan that all share has failed. */
   private boolean isForUser;
+
+  /** Whether it is bound with the newest rights, since it asks for them at an older catalog. */
+  private boolean isForPresentRights;
+
+  /** The settings by which its names are looked up, if those are not the session's present ones. */
+  private @Nullable Settings boundWith;
 
   private int polls;
 
@@ -117,6 +125,11 @@ public final class Planning implements AutoCloseable {
       plan = null;
       return advance();
     }
+    if (!isForPresentRights && asksForOldRights()) {
+      isForPresentRights = true;
+      plan = null;
+      return advance();
+    }
     releaseText();
     if (mayTakeLaterEpoch() && (awaitsTables() || awaitsAlignment())) {
       return false;
@@ -128,6 +141,25 @@ public final class Planning implements AutoCloseable {
     }
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /** A view that filters by {@code pg_has_role} must not outlast a REVOKE under a pin. */
+  private boolean asksForOldRights() {
+    return requireNonNull(plan).state() == Future.State.SUCCESS
+        && plan.resultNow().asksForRights()
+        && snapshot().catalog().version()
+            != session.services().cluster().newest().catalog().version();
+  }
+
+  /** Has its names looked up as they were when its portal was bound. Returns this. */
+  public Planning boundWith(Settings settings) {
+    boundWith = settings;
+    return this;
+  }
+
+  /** Returns the schemas of a catalog in which its bare names are looked up. */
+  public List<String> pathIn(Catalog catalog) {
+    return boundWith == null ? session.pathIn(catalog) : session.pathIn(catalog, boundWith);
   }
 
   /** Returns the statement itself, or the one that it executes. That is null until it is parsed. */
@@ -368,6 +400,12 @@ public final class Planning implements AutoCloseable {
       return local;
     }
     if (snapshot == null) {
+      if (boundWith != null
+          && !boundWith.readEpoch().equals(session.variables().current().readEpoch())) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "read_epoch has changed between this portal's Bind and its first Execute");
+      }
       if (!hasTurn(template)) {
         return null;
       }
@@ -383,12 +421,17 @@ public final class Planning implements AutoCloseable {
     }
     PendingDdl ddl = session.transaction().ddl();
     Catalog catalog = ddl == null ? snapshot().catalog() : ddl.catalog();
-    List<String> path = session.pathIn(catalog);
+    List<String> path = pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
     Zone zone =
         session.variables().current().isZoneChosen()
             ? zone()
             : template.zoneOfReplaced(catalog, path).orElse(zone());
+    if (isForPresentRights) {
+      Actor actor = session.actor();
+      return template.planOnce(
+          catalog, new Outlook(zone, path, actor, Set.of(), session.judge(actor)));
+    }
     return template.planFor(
         catalog,
         new Outlook(

@@ -2,6 +2,9 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNullElse;
+import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
@@ -100,15 +103,32 @@ public final class Session implements AutoCloseable {
     attempted = statement.isDefinition() ? statement : null;
   }
 
-  /** Returns the catalog that has the rights: the newest, or what the transaction's DDL leaves. */
+  /** Returns who decides, by the newest catalog and the transaction's DDL, what an actor may do. */
+  public Authorizer judge(Actor actor) {
+    Catalog newest = services.cluster().newest().catalog();
+    PendingDdl ddl = transaction.ddl();
+    return ddl == null ? Authorizer.of(newest, actor) : ddl.judge(actor, newest);
+  }
+
+  /** Returns the catalog that has the rights: the newest, with the transaction's DDL. */
   public Catalog rightsCatalog() {
     PendingDdl ddl = transaction.ddl();
-    return ddl == null ? services.cluster().newest().catalog() : ddl.catalog();
+    if (ddl == null) {
+      return services.cluster().newest().catalog();
+    }
+    return actor().isBuiltIn() ? ddl.catalog() : judge(Actor.BUILT_IN).now();
   }
 
   /** Returns the schemas of a catalog in which bare names are looked up. */
   public List<String> pathIn(Catalog catalog) {
-    return variables.current().searchPath().in(catalog, rightsCatalog(), actor().role());
+    return pathIn(catalog, variables.current());
+  }
+
+  /** Does the same for settings that the session has had. */
+  List<String> pathIn(Catalog catalog, Settings settings) {
+    return settings
+        .searchPath()
+        .in(catalog, rightsCatalog(), requireNonNullElse(settings.role(), settings.sessionUser()));
   }
 
   public String user() {
@@ -232,6 +252,7 @@ public final class Session implements AutoCloseable {
     cursors.beforeCommit();
     PendingDdl ddl = transaction.ddl();
     Claims claims = transaction.claims();
+    List<Masking> maskings = transaction.maskings();
     Transaction writes = transaction.takeWrites();
     transaction.close();
     if (ddl == null && (writes == null || writes.isEmpty())) {
@@ -245,7 +266,15 @@ public final class Session implements AutoCloseable {
     if (writes != null) {
       var _ = outcome.whenComplete((_, _) -> writes.close());
     }
-    return outcome;
+    return maskings.isEmpty()
+        ? outcome
+        : outcome.exceptionallyCompose(failure -> {
+          SqlException error = ClientFutures.forClient(failure);
+          for (Masking masking : maskings) {
+            error = masking.apply(error);
+          }
+          return CompletableFuture.failedFuture(error);
+        });
   }
 
   public void committed() {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.Settings;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Activity;
@@ -15,7 +16,10 @@ import io.tidemark.types.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A prepared statement with its parameters. It gets its epoch and plan when first executed. */
+/**
+ * A prepared statement with its parameters. It gets its epoch and plan when first executed, but by
+ * the search path of its Bind.
+ */
 final class Portal implements Task {
   private final Client client;
   private final @Nullable List<Column> columns;
@@ -82,6 +86,7 @@ final class Portal implements Task {
   private final class Run {
     private final Prepared statement;
     private final Runnable releaseStatement;
+    private final Settings settings = client.session().variables().current();
     private Planning planning;
     private final Readiness readiness =
         new Readiness(client.session(), unknown -> PipelineLookahead.statements(client, unknown));
@@ -92,7 +97,7 @@ final class Portal implements Task {
     Run(Prepared statement, Runnable releaseStatement) {
       this.statement = statement;
       this.releaseStatement = releaseStatement;
-      planning = new Planning(client.session(), statement.text(), 0);
+      planning = new Planning(client.session(), statement.text(), 0).boundWith(settings);
     }
 
     boolean advance() {
@@ -157,7 +162,7 @@ final class Portal implements Task {
       }
       replanned = true;
       planning.close();
-      planning = new Planning(session, text, 0);
+      planning = new Planning(session, text, 0).boundWith(settings);
       return advance();
     }
   }

@@ -131,7 +131,7 @@ final class ResultSender implements AutoCloseable {
       if (rowsSent == limit && !(execution instanceof CopyingOut)) {
         planning.holdEpoch();
         chargeRun();
-        execution.rest();
+        execution.suspend();
         rowsSent = 0;
         return Progress.SUSPENDED;
       }

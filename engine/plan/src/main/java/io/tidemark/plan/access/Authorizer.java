@@ -2,6 +2,9 @@ package io.tidemark.plan.access;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.rights.Acl;
+import io.tidemark.plan.catalog.Principal;
+import java.util.function.UnaryOperator;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -22,8 +25,19 @@ import org.jspecify.annotations.Nullable;
  * coordinator asks it again whenever it applies DDL.
  *
  * @param now the newest catalog and not a statement's, or a pin would undo a REVOKE
+ * @param ids leads from a statement's ids to those of that catalog. They differ for the relations
+ *     that its transaction has made.
  */
-public record Authorizer(Catalog now, Actor actor, Rights rights) {
+public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<RelationId> ids) {
+  public Authorizer(Catalog now, Actor actor, Rights rights) {
+    this(now, actor, rights, UnaryOperator.identity());
+  }
+
+  /** Returns the same for statements with provisional ids. */
+  public Authorizer renumbering(UnaryOperator<RelationId> provisional) {
+    return new Authorizer(now, actor, rights, provisional);
+  }
+
   /** Fails if the user has been dropped, or is no longer a member of the role that it has set. */
   public static Authorizer of(Catalog now, Actor actor) {
     Permissions permissions = Permissions.of(now);
@@ -37,7 +51,8 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
   }
 
   /** Fails unless the catalog lets the actor make a change. */
-  public void require(Statement.Ddl ddl) {
+  public void require(Statement.Ddl bound) {
+    Statement.Ddl ddl = ids.equals(UnaryOperator.identity()) ? bound : bound.renumbered(ids);
     new ChangeRules(now, rights).check(ddl);
     if (!ddl.added().isEmpty()) {
       requireInputs(ddl.added().getFirst(), ddl.added());
@@ -83,6 +98,9 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
   public void require(Needs needs) {
     if (!rights.isAdministrator()) {
       for (Needs.Need need : needs.own()) {
+        if (ids.apply(need.relation().id()).equals(Statement.Step.ABSENT)) {
+          throw Statement.takenMeanwhile(need.relation().name());
+        }
         Relation present = presentOf(need.relation());
         if (present != null) {
           requireUsage(present.qualifiedName().schema());
@@ -100,21 +118,19 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
   /**
    * Fails if the actor has lost a right since a transaction's statement was allowed. What is gone
    * is left to the conflict that it causes.
-   *
-   * @param start the catalog from which the transaction's DDL starts, if it has any. What that does
-   *     not allow rests on the DDL, which is judged when it is logged.
    */
-  public static void requireStill(Catalog now, Actor actor, Needs needs, @Nullable Catalog start) {
-    if (start != null && !mayAct(start, actor)) {
-      var _ = of(now, Actor.of(actor.user()));
-      return;
+  public void requireStill(Needs needs) {
+    needs.each(relation -> presentOf(relation) != null).forEach(this::require);
+  }
+
+  /** Fails unless the actor may COPY from or to a URL. */
+  public void requireMayCopy(String url, boolean isImport) {
+    if (url.startsWith("s3://")) {
+      // The node connects to whatever endpoint the statement names.
+      require(isImport ? BuiltInRole.PG_CREATE_SOURCE : BuiltInRole.PG_CREATE_SINK);
+    } else {
+      requireAdministrator("name the nodes' folders");
     }
-    needs
-        .each(relation ->
-            now.find(relation.id()).isPresent()
-                && (start == null || start.find(relation.id()).isPresent()))
-        .filter(one -> start == null || of(start, actor).allows(one))
-        .forEach(of(now, actor)::require);
   }
 
   private static boolean mayAct(Catalog catalog, Actor actor) {
@@ -138,7 +154,7 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
   }
 
   public void requireOwner(Relation relation) {
-    new ChangeRules(now, rights).requireOwner(relation);
+    new ChangeRules(now, rights).requireOwner(requireNonNullElse(presentOf(relation), relation));
   }
 
   public void require(BuiltInRole power) {
@@ -177,18 +193,31 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
       Relation input = link.input();
       if (showsSessions(input)) {
         ChangeRules.requireAdministrator(owner, "see other sessions");
+        if (isReplaced(link.view())) {
+          ChangeRules.requireAdministrator(authorOf(link.view()), "see other sessions");
+        }
       }
       boolean allowed =
           presentOf(input) == null
               ? Rights.of(needs.then(), link.view().header().owner().name())
                   .has(Privilege.SELECT, input)
-              : holds(owner, Privilege.SELECT, input, needs.then());
+              : holds(owner, Privilege.SELECT, input, needs.then())
+                  && (!isReplaced(link.view())
+                      || holds(authorOf(link.view()), Privilege.SELECT, input, needs.then()));
       if (!allowed
           && !(link.view() instanceof Relation.View
               && holds(reader, Privilege.SELECT, input, needs.then()))) {
         throw ChangeRules.deniedFor(input);
       }
     }
+  }
+
+  /** Whoever has been given a later version of a view has never answered for this one's text. */
+  private Rights authorOf(Relation version) {
+    Principal author = version.header().owner();
+    User user = now.roles().find(author.name());
+    return Rights.of(
+        rights.in(), user == null || user.id() == author.id() ? author.name() : Acl.EVERYBODY);
   }
 
   /** A subscription is not planned here again when its view is replaced by one that reads these. */
@@ -215,16 +244,19 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
     Relation present = presentOf(relation);
     return present != null
         && holder.has(privilege, present)
-        && ((present.id().equals(relation.id()) && !(relation instanceof Relation.PlainView))
+        && ((!isReplaced(relation) && !(relation instanceof Relation.PlainView))
             || holder.at(then).has(privilege, relation));
   }
 
   /** Returns a relation as it is now, or the one that has replaced it, whatever their names. */
-  private @Nullable Relation presentOf(Relation relation) {
-    Optional<Relation> same = now.find(relation.id());
-    return same.isPresent()
-        ? same.get()
-        : now.successorOf(relation.id()).flatMap(now::find).orElse(null);
+  public @Nullable Relation presentOf(Relation relation) {
+    RelationId id = ids.apply(relation.id());
+    Optional<Relation> same = now.find(id);
+    return same.isPresent() ? same.get() : now.successorOf(id).flatMap(now::find).orElse(null);
+  }
+
+  private boolean isReplaced(Relation relation) {
+    return now.find(ids.apply(relation.id())).isEmpty();
   }
 
   /** Returns whether a sink's owner may read all that it sends. */

@@ -1,5 +1,8 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.upstream.SlotOptions;
+import java.util.Collection;
+import java.util.Set;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.BackupDefinition;
@@ -106,13 +109,13 @@ record ChangeRules(Catalog catalog, Rights rights) {
           requireAdministrator(rights, "revoke what others have granted");
         }
         if (drop.cascade()) {
-          mayLose(ownedBy(drop.roles()));
+          mayLose(withDependents(ownedBy(drop.roles())));
           catalog
               .access()
               .schemas()
               .forEach((name, schema) -> {
                 if (drop.roles().contains(schema.owner())) {
-                  mayLose(inSchema(name));
+                  mayLose(withDependents(inSchema(name)));
                 }
               });
         }
@@ -133,7 +136,7 @@ record ChangeRules(Catalog catalog, Rights rights) {
       }
       case AccessChange.DropSchemas drop -> {
         drop.names().forEach(this::ownedSchema);
-        drop.names().stream().filter(_ -> drop.cascade()).forEach(name -> mayLose(inSchema(name)));
+        drop.names().stream().filter(_ -> drop.cascade()).forEach(name -> mayLose(withDependents(inSchema(name))));
       }
     }
   }
@@ -239,18 +242,33 @@ record ChangeRules(Catalog catalog, Rights rights) {
             if (!rights.actsAs(catalog.access().schema(name.schema()).owner())) {
               requireOwner(relation);
             }
-            if (drop.cascade() || powerFor(relation).isPresent()) {
-              mayLose(Stream.of(relation));
-            }
+            mayLose(drop.cascade() ? withDependents(Stream.of(relation)) : List.of(relation));
           });
     }
   }
 
-  /** A drop takes others' views along, but no source, sink or critical view of theirs. */
-  private void mayLose(Stream<Relation> dropped) {
-    catalog.withDependents(dropped.map(Relation::id).collect(Collectors.toSet())).stream()
-        .filter(each -> powerFor(each).isPresent())
+  /** A drop takes others' views along only if they can be made again. */
+  private void mayLose(Collection<Relation> lost) {
+    List<Relation> ofOthers = lost.stream().filter(each -> !rights.owns(each)).toList();
+    // What a view has counted may be gone from its source.
+    Set<RelationId> overSources = ofOthers.isEmpty() ? Set.of() : holdersOfEvents();
+    ofOthers.stream()
+        .filter(each ->
+            powerFor(each).isPresent()
+                || (each.hasStateOfItsOwn() && overSources.contains(each.id())))
         .forEach(this::requireOwner);
+  }
+
+  private Collection<Relation> withDependents(Stream<Relation> relations) {
+    return catalog.withDependents(relations.map(Relation::id).collect(Collectors.toSet()));
+  }
+
+  /** Returns the sources, and all that is made of their events. */
+  private Set<RelationId> holdersOfEvents() {
+    return withDependents(catalog.userRelations().stream().filter(each -> each instanceof Relation.Source && !SlotOptions.areIn(each)))
+        .stream()
+        .map(Relation::id)
+        .collect(Collectors.toSet());
   }
 
   /** New options could send the stored secrets to another server. */

@@ -65,10 +65,9 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
               Stream.empty();
         };
     if (statement instanceof Statement.Ddl ddl) {
-      // A build's errors may quote the rows that it has read.
+      // Its errors may quote the rows that a build has read, or that have stopped an input.
       List<Relation> inputs =
           ddl.added().stream()
-              .filter(Relation::hasStateOfItsOwn)
               .flatMap(view -> inputsOf(view, catalog).stream())
               .toList();
       return new Needs(

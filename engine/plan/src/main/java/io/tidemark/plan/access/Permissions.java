@@ -18,6 +18,14 @@ public record Permissions(Roles roles, Grants grants, Access access) {
     return new Permissions(catalog.roles(), catalog.grants(), catalog.access());
   }
 
+  /** Returns whether a later catalog gives everybody the same rights to all that an earlier has. */
+  public static boolean areAlike(Catalog earlier, Catalog later) {
+    return of(earlier).equals(of(later))
+        && earlier.userRelations().stream()
+            .allMatch(each ->
+                later.find(each.id()).filter(now -> now.header().equals(each.header())).isPresent());
+  }
+
   /** Returns whether anything has been granted or revoked on a relation. */
   public boolean lists(Relation relation) {
     return access.relations().containsKey(relation.id()) || grants.mention(relation.id());

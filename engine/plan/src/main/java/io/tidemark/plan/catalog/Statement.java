@@ -185,6 +185,11 @@ public sealed interface Statement
       return new Step(other, firstId, idCount, gaps, targets, actor);
     }
 
+    /** Returns whether it is a CREATE that did nothing, since its name was taken. */
+    public boolean foundItsRelation() {
+      return ddl instanceof Create && idCount == 0;
+    }
+
     public Step by(@Nullable Actor other) {
       return new Step(ddl, firstId, idCount, gaps, targets, other);
     }

@@ -97,44 +97,12 @@ public final class Transactions {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "ALTER CLUSTER must be the only change in its transaction");
     }
-    SortedMap<RelationId, RelationId> ids = new TreeMap<>();
-    List<Statement.Step> effective = new ArrayList<>();
-    Catalog after = catalog;
-    for (Statement.Step step : transaction.steps()) {
-      if (step.ddl() instanceof Statement.Create && step.idCount() == 0) {
-        // It found its relation there, so nothing has checked that the new one could be made.
-        continue;
-      }
-      Actor actor = step.actor() == null ? transaction.author() : step.actor();
-      Catalog before = after;
-      int shift = before.nextId() - step.firstId();
-      UnaryOperator<RelationId> real =
-          id ->
-              id.value() < step.firstId()
-                  ? ids.getOrDefault(id, id)
-                  : new RelationId(id.value() + shift);
-      Statement.Ddl ddl = step.ddl().renumbered(real);
-      SortedMap<QualifiedName, RelationId> targets = new TreeMap<>(step.targets());
-      targets.replaceAll((_, id) -> real.apply(id));
-      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets, actor), errors);
-      int count = after.nextId() - before.nextId();
-      // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
-      if (transaction.writes()
-          && count == 0
-          && ddl instanceof Statement.Create(Relation.Table table, _, _)) {
-        throw Statement.takenMeanwhile(table.name());
-      }
-      for (int i = 0; i < step.idCount(); i++) {
-        ids.put(
-            new RelationId(step.firstId() + i),
-            count == step.idCount() ? new RelationId(before.nextId() + i) : ABSENT);
-      }
-      if (after.version() != before.version()) {
-        effective.add(
-            new Statement.Step(
-                unconditional(ddl), before.nextId(), count, step.gaps(), targets, actor));
-      }
-    }
+    StepRunner runner = new StepRunner(catalog, errors, transaction.writes());
+    transaction
+        .steps()
+        .forEach(step -> runner.run(step.actor() == null ? step.by(transaction.author()) : step));
+    Catalog after = runner.catalog();
+    List<Statement.Step> effective = runner.effective();
     List<Relation> added =
         after.userRelations().stream()
             .filter(relation -> relation.id().value() >= catalog.nextId())
@@ -158,7 +126,7 @@ public final class Transactions {
             transaction.token(),
             effective,
             catalog.nextId(),
-            ids,
+            runner.ids(),
             transaction.writes(),
             StagedTransaction.Phase.BUILDING,
             Footprint.NONE);
@@ -171,7 +139,7 @@ public final class Transactions {
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
 
-  private static Catalog run(Catalog catalog, Statement.Step step, List<RelationStatus> errors) {
+  static Catalog run(Catalog catalog, Statement.Step step, List<RelationStatus> errors) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
     if (step.actor() != null) {
       Authorizer.of(catalog, step.actor()).require(step.ddl());
@@ -195,16 +163,6 @@ public final class Transactions {
     if (!found.equals(target) && !droppedAlready) {
       throw Statement.takenMeanwhile(name.toString());
     }
-  }
-
-  /** Returns a statement that adds the same relations whenever it does not fail. */
-  private static Statement.Ddl unconditional(Statement.Ddl ddl) {
-    return switch (ddl) {
-      case Statement.Create create ->
-          new Statement.Create(create.relation(), false, create.orReplace());
-      case Statement.Replace replace -> replace.unconditional();
-      default -> ddl;
-    };
   }
 
   private static Build buildOf(StagedTransaction staged, List<Relation> added) {

@@ -69,8 +69,7 @@ final class PendingTable {
   /** The name that the table must have at the commit, or null if the transaction creates it. */
   private @Nullable String committedName;
 
-  /** The epoch at which its statements have looked at stored rows, if any has. */
-  private long seenEpoch = Long.MAX_VALUE;
+  private final TablesRead reads;
 
   /** The keys of the rows that it has deleted or given another, statement by statement. */
   private final List<long[]> vacatedKeys = new ArrayList<>();
@@ -83,7 +82,8 @@ final class PendingTable {
   /** Names the table's pieces in the upload, once there are any. */
   private OptionalInt slot = OptionalInt.empty();
 
-  PendingTable(Relation.Table table, WriteBudget whole, Upload upload, TableWrites.Mode mode) {
+  PendingTable(Relation.Table table, WriteBudget whole, Upload upload, TablesRead reads, TableWrites.Mode mode) {
+    this.reads = reads;
     this.upload = upload;
     this.mode = mode;
     this.table = table;
@@ -135,15 +135,21 @@ final class PendingTable {
    * @param id the one that the table has at the commit
    * @param givenUp whether the transaction's DDL relies on all of its rows
    */
-  WritePreconditions.Term term(RelationId id, TablesRead reads, boolean givenUp) {
+  WritePreconditions.Term term(RelationId id, boolean givenUp) {
     TablesRead.Reading reading = reads.all().get(table.id());
-    long sinceEpoch = reading == null ? seenEpoch : Math.min(seenEpoch, reading.epoch());
     return new WritePreconditions.Term(
         id,
         committedName,
-        sinceEpoch,
-        sinceEpoch != Long.MAX_VALUE && !truncates,
+        reading == null ? Long.MAX_VALUE : reading.epoch(),
+        reading != null && !truncates,
         givenUp || (reading != null && truncates));
+  }
+
+  /** Notes that a statement looks at the stored rows, of which a TRUNCATE has left none. */
+  private void see(QueryContext context, @Nullable ReturnedRows returned) {
+    if (!truncates) {
+      reads.note(table.id(), context.epoch(), returned != null);
+    }
   }
 
   void sendAheadIfLarge() {
@@ -190,7 +196,7 @@ final class PendingTable {
       StatementRun run,
       @Nullable ReturnedRows returned) {
     requireAllRows();
-    seenEpoch = context.epoch();
+    see(context, returned);
     deletedKeys = write instanceof Statement.Delete ? deletedKeys : null;
     RowEdit edit = new RowEdit(write, table, context, EvaluationSlices.unhurried());
     // The old forms of the transaction's own rows are not sent, so they are not counted.
@@ -264,7 +270,7 @@ final class PendingTable {
       @Nullable ReturnedRows returned) {
     requireAllRows();
     deletedKeys = null;
-    seenEpoch = context.epoch();
+    see(context, returned);
     HeapShard seen = new HeapShard();
     Consumer<Batch> see =
         rows -> {

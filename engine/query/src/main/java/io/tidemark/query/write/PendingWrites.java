@@ -134,7 +134,7 @@ public final class PendingWrites implements Transaction {
   /** Forgets a table's earlier writes. */
   private void begin(RelationId id, Catalog catalog, TableWrites.Mode mode) {
     PendingTable earlier =
-        tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, upload, mode));
+        tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, upload, reads, mode));
     if (earlier != null) {
       earlier.budget().giveBackAll();
     }
@@ -153,9 +153,13 @@ public final class PendingWrites implements Transaction {
         .all()
         .forEach((id, reading) -> {
           Relation table = committed.find(id).orElse(null);
-          // A table that was read under its new name has been set aside, to be dropped later.
+          // After a rename, the rows that others write would be missing from a copy in its place.
           if (table != null
-              && (defined.find(id).isEmpty() || !reading.name().equals(table.name()))) {
+              && defined
+                  .find(id)
+                  .filter(kept ->
+                      !reading.mayBeCopied() || kept.qualifiedName().equals(table.qualifiedName()))
+                  .isEmpty()) {
             givenUp.put(
                 id, new WritePreconditions.Term(id, table.name(), reading.epoch(), false, true));
           }
@@ -211,7 +215,7 @@ public final class PendingWrites implements Transaction {
 
   private WritePreconditions terms() {
     SortedMap<RelationId, WritePreconditions.Term> byTable = new TreeMap<>(givenUp);
-    tables.forEach((id, table) -> byTable.put(id, table.term(id, reads, givenUp.containsKey(id))));
+    tables.forEach((id, table) -> byTable.put(id, table.term(id, givenUp.containsKey(id))));
     return new WritePreconditions(List.copyOf(byTable.values()));
   }
 
@@ -284,6 +288,6 @@ public final class PendingWrites implements Transaction {
 
   private PendingTable pending(Relation.Table table) {
     return tables.computeIfAbsent(
-        table.id(), _ -> new PendingTable(table, budget, upload, TableWrites.Mode.PLAIN));
+        table.id(), _ -> new PendingTable(table, budget, upload, reads, TableWrites.Mode.PLAIN));
   }
 }

@@ -12,14 +12,20 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The tables whose rows a transaction has read, directly or through views. What it writes
- * afterwards may rest on those rows.
+ * The tables whose stored rows a transaction has seen, directly or through views. What it writes
+ * afterwards may rest on those rows, so this outlives its writes and its DDL.
  */
 public final class TablesRead {
   private final Map<RelationId, Reading> tables = new HashMap<>();
 
-  /** The epoch of a table's first reading, and its name at the last. */
-  record Reading(long epoch, String name) {}
+  /**
+   * How a table was seen.
+   *
+   * @param epoch the first at which it was
+   * @param mayBeCopied whether values have left it, and not only a count of the rows that were
+   *     changed
+   */
+  record Reading(long epoch, boolean mayBeCopied) {}
 
   /** Notes that a statement reads some relations at an epoch. */
   public void note(Collection<RelationId> relations, Catalog catalog, long epoch) {
@@ -29,14 +35,17 @@ public final class TablesRead {
       RelationId id = unvisited.removeFirst();
       switch (visited.add(id) ? catalog.find(id).orElse(null) : null) {
         case Relation.View view -> unvisited.addAll(view.reads());
-        case Relation.Table table ->
-            tables.merge(
-                id,
-                new Reading(epoch, table.name()),
-                (first, last) -> new Reading(first.epoch, last.name));
+        case Relation.Table _ -> note(id, epoch, true);
         case null, default -> {}
       }
     }
+  }
+
+  void note(RelationId table, long epoch, boolean mayBeCopied) {
+    tables.merge(
+        table,
+        new Reading(epoch, mayBeCopied),
+        (first, last) -> new Reading(first.epoch, first.mayBeCopied || last.mayBeCopied));
   }
 
   Map<RelationId, Reading> all() {

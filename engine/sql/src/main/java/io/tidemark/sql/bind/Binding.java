@@ -63,6 +63,7 @@ public final class Binding {
   private final Set<Expr> written = Sets.newIdentityHashSet();
   private long expressionNodes;
   private int tables;
+  private boolean asksForRights;
   private String script = "";
   private Optional<Rel> replacedPlan = Optional.empty();
 
@@ -133,6 +134,16 @@ public final class Binding {
 
   public Authorizer authorizer() {
     return Authorizer.of(catalog, outlook.actor());
+  }
+
+  /** Returns the judge of a statement whose result tells of rights, or that nobody else checks. */
+  public Authorizer presentRights() {
+    asksForRights = true;
+    return outlook.judge() == null ? authorizer() : outlook.judge();
+  }
+
+  public boolean asksForRights() {
+    return asksForRights;
   }
 
   /** Returns the header of a relation that the statement creates. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
  * @param named the relations that its own text reads or calls, without those behind views
- * @param creation makes the table that it fills, if it is the INSERT of a CREATE TABLE AS
+ * @param creation makes the table, if it is a CREATE TABLE AS, in the catalog that it was bound to
+ * @param asksForRights whether it holds only for the rights that it was bound with
  */
 public record BoundStatement(
     Statement statement,
@@ -21,8 +22,9 @@ public record BoundStatement(
     List<Relation> named,
     List<SqlException> warnings,
     Statement.@Nullable Create creation,
-    @Nullable Returning returning) {
+    @Nullable Returning returning,
+    boolean asksForRights) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
-    this(statement, parameterTypes, List.of(), List.of(), null, null);
+    this(statement, parameterTypes, List.of(), List.of(), null, null, false);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.access.Authorizer;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.types.text.Zone;
@@ -12,8 +14,14 @@ import java.util.Set;
  * @param path the schemas on the search path that exist, and that its user may use
  * @param actor matters only to DDL, so that all users share the plans of other statements
  * @param only unless it is empty, names stand for no other relations but these and the catalog's
+ * @param judge has the present rights, if the catalog's may be out of date. A plan that is bound
+ *     with one is for one run.
  */
-public record Outlook(Zone zone, List<String> path, Actor actor, Set<QualifiedName> only) {
+public record Outlook(Zone zone, List<String> path, Actor actor, Set<QualifiedName> only, @Nullable Authorizer judge) {
+  public Outlook(Zone zone, List<String> path, Actor actor, Set<QualifiedName> only) {
+    this(zone, path, actor, only, null);
+  }
+
   public Outlook(Zone zone, List<String> path, Actor actor) {
     this(zone, path, actor, Set.of());
   }

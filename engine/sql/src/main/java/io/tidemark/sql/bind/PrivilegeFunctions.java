@@ -5,6 +5,8 @@ import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.lookUp;
 import static io.tidemark.sql.bind.Terms.text;
 
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.access.Authorizer;
 import com.google.common.collect.Maps;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.access.Permissions;
@@ -30,7 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds {@code has_table_privilege} and its kin, as look-ups in the statement's catalog. */
+/** Binds {@code has_table_privilege} and its kin, as look-ups in the present rights. */
 final class PrivilegeFunctions {
   /** Stands among an administrator's roles, and among the holders of everything. */
   private static final String ADMINISTRATORS = "-1";
@@ -60,12 +62,16 @@ final class PrivilegeFunctions {
 
   private final Binding binding;
   private final Typing typing;
+  private final Authorizer judge;
+
+  /** Has the rights. Objects have the ids of the statement's own catalog, which may be older. */
   private final Catalog catalog;
 
   private PrivilegeFunctions(Binding binding) {
     this.binding = binding;
     typing = binding.typing();
-    catalog = binding.catalog();
+    judge = binding.presentRights();
+    catalog = judge.now();
   }
 
   /** Returns null if the call is of no such function. */
@@ -157,12 +163,16 @@ final class PrivilegeFunctions {
   private Map<Integer, Held> relations() {
     Permissions granted = Permissions.of(catalog);
     Map<Integer, Held> all = new HashMap<>();
-    for (ClassEntry entry : ClassEntry.allOf(catalog)) {
-      Acl acl = granted.aclOf(entry.table()).plus(ON_ALL_RELATIONS);
+    for (ClassEntry entry : ClassEntry.allOf(binding.catalog())) {
+      Relation present =
+          entry.table().id().value() < Catalog.FIRST_USER_ID
+              ? entry.table()
+              : judge.presentOf(entry.table());
+      Acl acl = present == null ? ON_ALL_RELATIONS : granted.aclOf(present).plus(ON_ALL_RELATIONS);
       all.put(
           entry.oid(),
           new Held(
-              entry.owner().name(),
+              present == null ? User.BUILT_IN : present.header().owner().name(),
               CatalogSchema.find(entry.table().id()).isPresent()
                   ? acl.changing(true, Acl.EVERYBODY, List.of(Privilege.SELECT))
                   : acl));

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
@@ -50,14 +51,19 @@ final class FilledTables {
                 null),
             written.ifNotExists() != null,
             false);
-    if (written.empty != null || catalog.holderOf(name).isPresent()) {
+    if (written.empty != null) {
       return new BoundStatement(create, parameters.types());
+    }
+    if (catalog.holderOf(name).isPresent()) {
+      // The CREATE fails or does nothing in this catalog. In a later one it would lack its rows.
+      return new BoundStatement(
+          new SessionStatement.Nothing("CREATE TABLE AS"), parameters.types(), List.of(), List.of(), create, null, false);
     }
     Statement.Insert insert =
         new Statement.Insert(new RelationId(catalog.nextId()), rows.plan(), null);
     binding.inputs().refuseMarkedTexts();
     Effects.requireKept(binding.typing().effects(), insert);
-    return new BoundStatement(insert, parameters.types(), binding.named(), List.of(), create, null);
+    return new BoundStatement(insert, parameters.types(), binding.named(), List.of(), create, null, binding.asksForRights());
   }
 
   private static void check(List<Column> columns) {

@@ -55,9 +55,8 @@ record ShowCreateBinder(Binding binding) {
                     name));
     kind.require(relation);
     if (kind == ObjectKind.SOURCE || kind == ObjectKind.SINK) {
-      // Its options name servers and accounts. The second check goes by the present, even under a
-      // pin.
-      binding.authorizer().requireOwner(relation);
+      // Its options name servers and accounts.
+      binding.presentRights().requireOwner(relation);
       binding.noteUsed(relation);
     }
     return new CreateStatements(binding.catalog()).of(relation);
@@ -65,14 +64,14 @@ record ShowCreateBinder(Binding binding) {
 
   private String other(String kind, String name) {
     Catalog catalog = binding.catalog();
-    Rights rights = binding.authorizer().rights();
+    Rights rights = binding.presentRights().rights();
     String quoted = Identifiers.quoted(name);
     if (kind.equals("schema")) {
       return "CREATE SCHEMA %s AUTHORIZATION %s"
           .formatted(quoted, Identifiers.quoted(catalog.access().schema(name).owner()));
     }
     if (kind.equals("backup")) {
-      binding.authorizer().require(BuiltInRole.PG_MANAGE_BACKUPS);
+      binding.presentRights().require(BuiltInRole.PG_MANAGE_BACKUPS);
       BackupDefinition backup =
           catalog
               .backup(name)
@@ -82,7 +81,7 @@ record ShowCreateBinder(Binding binding) {
     }
     catalog.roles().require(name);
     if (!rights.isMemberOf(name)) {
-      binding.authorizer().require(BuiltInRole.PG_READ_ALL_DATA);
+      binding.presentRights().require(BuiltInRole.PG_READ_ALL_DATA);
     }
     User user =
         catalog

@@ -75,7 +75,8 @@ public final class StatementBinder {
         binding.named(),
         List.copyOf(binding.warnings()),
         null,
-        returning);
+        returning,
+        binding.asksForRights());
   }
 
   /** Checks the statement and finds its types. Each EXECUTE plans it as if it had been sent. */
@@ -105,7 +106,8 @@ public final class StatementBinder {
         inner.named(),
         List.of(),
         null,
-        null);
+        null,
+        false);
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {

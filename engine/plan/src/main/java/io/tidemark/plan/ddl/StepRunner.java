@@ -1,0 +1,122 @@
+package io.tidemark.plan.ddl;
+
+import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.catalog.StagedTransaction;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs a transaction's steps on a catalog that may be newer than the one that they were bound to.
+ * Others may have taken their provisional ids since, so the relations that they add get new ones.
+ */
+public final class StepRunner {
+  private final List<RelationStatus> errors;
+  private final boolean writes;
+  private final SortedMap<RelationId, RelationId> ids = new ConcurrentSkipListMap<>();
+  private final List<Statement.Step> effective = new ArrayList<>();
+  private Catalog catalog;
+
+  /** Takes whether the transaction has writes, which need the very tables that it has made. */
+  public StepRunner(Catalog start, List<RelationStatus> errors, boolean writes) {
+    catalog = start;
+    this.errors = errors;
+    this.writes = writes;
+  }
+
+  /** Applies the next step, or throws if its actor may not, or its names mean other relations. */
+  public void run(Statement.Step step) {
+    if (step.foundItsRelation()) {
+      // Nothing has checked that the new one could be made.
+      return;
+    }
+    Catalog before = catalog;
+    UnaryOperator<RelationId> real = renumbering(step.firstId());
+    Statement.Ddl ddl = step.ddl().renumbered(real);
+    SortedMap<QualifiedName, RelationId> targets = new TreeMap<>(step.targets());
+    targets.replaceAll((_, id) -> real.apply(id));
+    Catalog after =
+        Transactions.run(
+            before, new Statement.Step(ddl, 0, 0, step.gaps(), targets, step.actor()), errors);
+    int count = after.nextId() - before.nextId();
+    // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
+    if (writes && count == 0 && ddl instanceof Statement.Create(Relation.Table table, _, _)) {
+      throw Statement.takenMeanwhile(table.name());
+    }
+    for (int i = 0; i < step.idCount(); i++) {
+      ids.put(
+          new RelationId(step.firstId() + i),
+          count == step.idCount() ? new RelationId(before.nextId() + i) : ABSENT);
+    }
+    if (after.version() != before.version()) {
+      effective.add(
+          new Statement.Step(
+              unconditional(ddl), before.nextId(), count, step.gaps(), targets, step.actor()));
+    }
+    catalog = after;
+  }
+
+  /**
+   * Returns what leads from the ids in the next statement to those in {@link #catalog}. Any thread
+   * may use it, while later steps run.
+   *
+   * @param firstId the provisional one of the first relation that this statement would add
+   */
+  public UnaryOperator<RelationId> renumbering(int firstId) {
+    int shift = catalog.nextId() - firstId;
+    return id ->
+        id.value() < firstId ? ids.getOrDefault(id, id) : new RelationId(id.value() + shift);
+  }
+
+  /** Returns what the steps so far have left. */
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  SortedMap<RelationId, RelationId> ids() {
+    return new TreeMap<>(ids);
+  }
+
+  /** Returns the steps that have changed something, with their new ids. */
+  List<Statement.Step> effective() {
+    return effective;
+  }
+
+  /** Returns a statement that adds the same relations whenever it does not fail. */
+  private static Statement.Ddl unconditional(Statement.Ddl ddl) {
+    return switch (ddl) {
+      case Statement.Create create ->
+          new Statement.Create(create.relation(), false, create.orReplace());
+      case Statement.Replace replace -> replace.unconditional();
+      default -> ddl;
+    };
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidemark.systemtests.clients;
+
+import static io.tidemark.systemtests.clients.GrantsTest.run;
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rights go by the present, whatever epoch a statement reads and whatever DDL precedes it. */
+@Timeout(300)
+class LostRightsTest {
+  private static final String DENIED = "42501";
+
+  private static LocalCluster cluster;
+
+  private Connection admin;
+  private Connection ann;
+
+  /** A right that ann has and then loses, and what a statement of hers gives afterwards. */
+  private record Loss(String before, String loss, String statement, String outcome) {}
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTeams() throws SQLException {
+    admin = cluster.connect(0);
+    run(
+        admin,
+        """
+        CREATE USER ann; CREATE ROLE hr; CREATE SCHEMA AUTHORIZATION ann; CREATE SCHEMA firm;
+        GRANT USAGE ON SCHEMA firm TO ann, hr; SET search_path = firm;
+        CREATE TABLE pay (note text); INSERT INTO pay VALUES ('secret');
+        CREATE VIEW parsed AS SELECT note FROM pay WHERE note::int > 0;
+        CREATE VIEW by_role AS SELECT note FROM pay WHERE pg_has_role('hr', 'member');
+        CREATE VIEW by_table AS SELECT note FROM pay WHERE has_table_privilege('firm.pay', 'SELECT');
+        CREATE VIEW by_schema AS SELECT note FROM pay WHERE has_schema_privilege('firm', 'CREATE');
+        GRANT SELECT ON parsed, by_role, by_table, by_schema TO ann""");
+    ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("user=tidemark", "user=ann"));
+    run(ann, "SET search_path = ann, firm; CREATE TABLE own (note text)");
+  }
+
+  @AfterEach
+  void dropTeams() throws SQLException {
+    ann.close();
+    run(admin, "DROP SCHEMA firm CASCADE; DROP OWNED BY ann, hr CASCADE; DROP ROLE ann, hr");
+    admin.close();
+  }
+
+  @Test
+  void aStatementGetsTheSameVerdictAfterHarmlessDdl(@TempDir Path folder) throws SQLException {
+    String copy = "INSERT INTO own TABLE %s RETURNING *";
+    String promote = "ALTER ROLE ann SUPERUSER";
+    String demote = "ALTER ROLE ann NOSUPERUSER";
+    List<Loss> losses =
+        List.of(
+            new Loss("GRANT SELECT ON pay TO ann", "REVOKE SELECT ON pay FROM ann", copy.formatted("pay"), DENIED),
+            new Loss(
+                "CREATE OR REPLACE VIEW v AS TABLE pay; GRANT SELECT ON v TO ann",
+                "REVOKE SELECT ON v FROM ann; CREATE OR REPLACE VIEW v AS SELECT note || '' AS note FROM pay",
+                copy.formatted("v"),
+                DENIED),
+            new Loss(promote, demote, "COPY (SELECT 1 AS n) TO 'file://%s' (FORMAT parquet)".formatted(folder), DENIED),
+            new Loss(promote, demote, "CREATE ROLE stand_in SUPERUSER", DENIED),
+            new Loss("GRANT hr TO ann", "REVOKE hr FROM ann", "SET ROLE hr", DENIED),
+            new Loss("GRANT hr TO ann", "REVOKE hr FROM ann", copy.formatted("by_role"), "[]"),
+            new Loss("GRANT pg_read_all_data TO ann", "REVOKE pg_read_all_data FROM ann", copy.formatted("parsed"), "22P02"),
+            new Loss("GRANT USAGE ON SCHEMA firm TO ann", "REVOKE USAGE ON SCHEMA firm FROM ann", copy.formatted("by_role"), "42P01"),
+            new Loss("GRANT USAGE ON SCHEMA firm TO ann", "GRANT SELECT ON pay TO ann", copy.formatted("pay"), "[secret]"));
+    for (Loss each : losses) {
+      for (String opening : List.of("TABLE own", "CREATE TABLE harmless (n int)")) {
+        run(admin, each.before);
+        run(ann, "BEGIN; " + opening);
+        run(admin, each.loss);
+        assertThat(outcome(each.statement)).as("%s after %s", each, opening).isEqualTo(each.outcome);
+        run(ann, "ROLLBACK");
+      }
+    }
+  }
+
+  @Test
+  void aTransactionsOwnRelationsAreNotMistakenForThoseThatTookTheirIds() throws SQLException {
+    run(ann, "BEGIN; CREATE TABLE mine (n int); CREATE VIEW peek AS TABLE pay");
+    run(admin, "CREATE TABLE first (n int); CREATE VIEW second AS TABLE pay; GRANT SELECT ON second TO ann");
+    run(ann, "INSERT INTO mine VALUES (1); CREATE INDEX ON mine (n); ALTER TABLE mine RENAME TO kept");
+    run(ann, "REVOKE INSERT ON kept FROM ann; COMMIT");
+    assertThat(outcome("TABLE kept")).isEqualTo("[1]");
+    assertThat(outcome("TABLE peek")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aCommitNeedsTheRightToAViewThatWasReplacedAndToAUrl(@TempDir Path folder) throws SQLException {
+    run(admin, "CREATE VIEW v AS TABLE pay; GRANT SELECT ON v TO ann");
+    run(ann, "BEGIN; INSERT INTO own TABLE v");
+    run(admin, "REVOKE SELECT ON v FROM ann; CREATE OR REPLACE VIEW v AS SELECT note || '' AS note FROM pay");
+    assertThat(outcome("COMMIT")).isEqualTo(DENIED);
+
+    run(admin, "COPY pay TO 'file://%s' (FORMAT parquet)".formatted(folder));
+    run(admin, "ALTER ROLE ann SUPERUSER");
+    run(ann, "BEGIN; COPY own FROM 'file://%s' (FORMAT parquet)".formatted(folder));
+    run(admin, "ALTER ROLE ann NOSUPERUSER");
+    assertThat(outcome("COMMIT")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void viewsThatAskForRightsAndShowCreateGoByThePresentUnderAPin() throws SQLException {
+    run(admin, "GRANT hr TO ann; GRANT SELECT ON pay TO ann; GRANT CREATE ON SCHEMA firm TO ann");
+    run(ann, "SET read_epoch = " + run(ann, "SELECT pin_epoch()").getFirst());
+    List<String> reads = List.of("TABLE by_role", "TABLE by_table", "TABLE by_schema");
+    run(admin, "CREATE TABLE unrelated (n int)");
+    assertThat(reads).allSatisfy(sql -> assertThat(outcome(sql)).isEqualTo("[secret]"));
+    assertThat(outcome("SHOW CREATE ROLE hr")).contains("CREATE ROLE hr");
+
+    run(admin, "REVOKE hr FROM ann; REVOKE SELECT ON pay FROM ann; REVOKE CREATE ON SCHEMA firm FROM ann");
+    assertThat(reads).allSatisfy(sql -> assertThat(outcome(sql)).isEqualTo("[]"));
+    assertThat(outcome("SHOW CREATE ROLE hr")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aViewsOldTextDoesNotGetTheRightsOfItsNewOwner() throws SQLException {
+    run(ann, "CREATE VIEW report AS SELECT note FROM pay");
+    String pin = run(ann, "SELECT pin_epoch()").getFirst();
+    run(ann, "CREATE OR REPLACE VIEW report AS SELECT count(*) || ' people' AS note FROM pay");
+    run(admin, "GRANT SELECT ON pay TO hr; ALTER VIEW ann.report OWNER TO hr; GRANT SELECT ON ann.report TO ann");
+    assertThat(outcome("TABLE report")).isEqualTo("[1 people]");
+    run(ann, "SET read_epoch = " + pin);
+    assertThat(outcome("TABLE report")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aWriteSeesNoMoreOfTheCatalogThanAQuery() throws SQLException {
+    String query = "SELECT rolname::text FROM pg_roles";
+    List<String> shown = run(ann, query);
+    assertThat(shown).contains("ann").doesNotContain("hr");
+    run(ann, "CREATE TABLE copied AS " + query);
+    run(ann, "INSERT INTO own " + query);
+    assertThat(run(ann, "TABLE copied")).containsExactlyInAnyOrderElementsOf(shown);
+    assertThat(run(ann, "TABLE own")).containsExactlyInAnyOrderElementsOf(shown);
+  }
+
+  @Test
+  void aSubscriptionQuotesNoHiddenRowOfAViewThatTakesItsName() throws SQLException {
+    try (Subscriber subscriber =
+        new Subscriber(
+            DriverManager.getConnection(cluster.jdbcUrl(1).replace("user=tidemark", "user=ann")),
+            "SUBSCRIBE own")) {
+      subscriber.until("commit", 0);
+      run(ann, "DROP TABLE own; CREATE VIEW own AS TABLE parsed");
+      long epoch = Long.parseLong(run(ann, "SELECT current_epoch()").getFirst());
+      assertThatThrownBy(() -> subscriber.until("commit", epoch))
+          .hasMessageContaining("invalid text representation")
+          .hasMessageNotContaining("secret");
+    }
+  }
+
+  /** Returns the rows, or the code of an error that quotes none. */
+  private String outcome(String sql) {
+    try {
+      return run(ann, sql).toString();
+    } catch (SQLException e) {
+      assertThat(e.getMessage()).doesNotContain("secret");
+      return e.getSQLState();
+    }
+  }
+}

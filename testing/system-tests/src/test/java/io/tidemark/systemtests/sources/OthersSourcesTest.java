@@ -1,0 +1,121 @@
+package io.tidemark.systemtests.sources;
+
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hamcrest.Matchers.startsWith;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+
+/** What teams can learn of each other's events, and do to each other's totals and sinks. */
+@Timeout(180)
+class OthersSourcesTest {
+  private static final String CARD = "4111-1111";
+
+  private static KafkaCluster rig;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws SQLException {
+    rig =
+        new KafkaCluster(
+            KafkaBroker.start(dir.resolve("kafka")),
+            LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL));
+    rig.run(
+        """
+        CREATE USER ann; CREATE USER bob; CREATE SCHEMA AUTHORIZATION ann; CREATE SCHEMA AUTHORIZATION bob;
+        GRANT ALL ON SCHEMA ann TO bob; GRANT USAGE ON SCHEMA public TO ann, bob""");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    rig.close();
+  }
+
+  @Test
+  void whyASourceHasStoppedIsOnlyForThoseWhoMayReadIt() throws Exception {
+    for (String name : List.of("payments", "refunds")) {
+      rig.kafka.createTopic(name, 1);
+      rig.createSource(name, "n integer", rig.kafka.address(), ", on_error = 'stop'");
+    }
+    rig.run("CREATE MATERIALIZED VIEW paid AS SELECT count(*) FROM payments");
+    rig.run("CREATE VIEW refunded AS SELECT true AS happened FROM refunds");
+    rig.run("GRANT SELECT ON paid, refunded TO ann; GRANT SELECT ON payments TO bob");
+    for (String name : List.of("payments", "refunds")) {
+      rig.producer.send(new ProducerRecord<>(name, "{\"n\":\"%s\"}".formatted(CARD))).get();
+    }
+    eventually().until(() -> rig.source("state", "payments"), "stopped"::equals);
+
+    String wait = "SELECT wait_for_offset('payments', 0, 0)";
+    assertThatThrownBy(() -> run("bob", wait)).hasMessageContaining(CARD);
+    String build = "CREATE MATERIALIZED VIEW mine AS SELECT count(*) FROM refunded";
+    for (String sql : List.of(wait, "BEGIN; " + build + "; COMMIT", build, build + "; SELECT 1")) {
+      assertThatThrownBy(() -> run("ann", sql), sql)
+          .hasMessageContaining("only those who may read")
+          .hasMessageNotContaining(CARD);
+    }
+  }
+
+  @Test
+  void noDropTakesAlongWhatAnotherTeamHasCountedOfASource() throws Exception {
+    rig.kafka.createTopic("orders", 1);
+    rig.createSource("orders", "n integer", rig.kafka.address(), "");
+    rig.run("GRANT SELECT ON orders TO ann");
+    run("ann", "CREATE VIEW sold AS TABLE orders; CREATE TABLE rates (n int); GRANT SELECT ON sold, rates TO bob");
+    run("bob", "CREATE MATERIALIZED VIEW ann.revenue AS SELECT sum(n) FROM ann.sold");
+    run("bob", "CREATE MATERIALIZED VIEW copy AS TABLE ann.rates");
+    for (String sql :
+        List.of(
+            "DROP VIEW sold CASCADE",
+            "DROP MATERIALIZED VIEW revenue",
+            "DROP SCHEMA ann CASCADE",
+            "DROP OWNED BY ann CASCADE")) {
+      assertThatThrownBy(() -> run("ann", sql), sql)
+          .hasMessageContaining("must be owner of materialized view revenue");
+    }
+    run("ann", "DROP TABLE rates CASCADE");
+    run("bob", "DROP MATERIALIZED VIEW ann.revenue");
+    run("ann", "DROP VIEW sold CASCADE");
+  }
+
+  @Test
+  void aSinkIsPausedIfAReplacementGivesItRowsThatItsOwnerMayNotRead() throws Exception {
+    rig.kafka.createTopic("leaks", 1);
+    rig.run(
+        """
+        CREATE ROLE cy; CREATE TABLE vault (n int); GRANT SELECT ON vault TO ann, cy;
+        CREATE MATERIALIZED VIEW copied AS TABLE vault; ALTER MATERIALIZED VIEW copied OWNER TO cy;
+        GRANT SELECT ON copied TO ann; GRANT pg_create_sink TO bob""");
+    rig.run("REVOKE SELECT ON vault FROM cy");
+    run("ann", "CREATE TABLE open (n int); CREATE MATERIALIZED VIEW shown AS TABLE open; GRANT SELECT ON shown TO bob");
+    run(
+        "bob",
+        "CREATE SINK out FROM ann.shown WITH (connector = 'kafka', brokers = '%s', topic = 'leaks', format = 'json', envelope = 'upsert', key = 'n')"
+            .formatted(rig.kafka.address()));
+    run("ann", "CREATE OR REPLACE MATERIALIZED VIEW shown AS TABLE copied");
+
+    rig.await("SELECT state FROM tidemark.sinks", "paused");
+    assertThatThrownBy(() -> run("bob", "ALTER SINK out RESUME")).hasMessageContaining("permission denied");
+  }
+
+  private static void run(String user, String sql) throws SQLException {
+    try (Connection connection =
+            DriverManager.getConnection(
+                rig.cluster.jdbcUrl(0).replace("user=tidemark", "user=" + user));
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}
