@@ -214,6 +214,7 @@ public final class Coordinator {
   }
 
   private void heartbeat() {
+    locks.enter(log().era().number());
     List<NodeId> voters = register().voters();
     if (voters.contains(network.self()) && isFormed() && !state.history().latest().precedesRest()) {
       standstills.watch();
@@ -372,10 +373,12 @@ public final class Coordinator {
       }
       case GatewayStatus status -> requests().renew(from, status, state, leader);
       case ToCoordinator.AskGateways question -> requests().askGateways(from, question);
-      case ToCoordinator.ClaimLocks claim ->
-          locks
-              .vote(from, claim, state, log().isCaughtUp() && log().leader().isPresent())
-              .ifPresent(vote -> network.send(from, Channel.GATEWAY, vote));
+      case ToCoordinator.ClaimLocks claim -> {
+        locks.enter(log().era().number());
+        locks
+            .vote(from, claim, state, log().isCaughtUp() && log().leader().isPresent())
+            .ifPresent(vote -> network.send(from, Channel.GATEWAY, vote));
+      }
       case ToCoordinator.TellGateway(NodeId asker, var answer) ->
           network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {

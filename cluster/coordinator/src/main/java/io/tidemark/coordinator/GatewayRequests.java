@@ -129,6 +129,11 @@ record GatewayRequests(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the time needs no reset, since now() is not ahead of the clocks");
     }
+    if (command instanceof Command.Define define && !state.canAudit(define)) {
+      return new Outcome.Failed(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a user who is no administrator can make 10,000 changes of definitions and rights in an hour, since the audit log keeps them all; try again later");
+    }
     return null;
   }
 

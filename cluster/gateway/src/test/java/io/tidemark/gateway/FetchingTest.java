@@ -2,10 +2,10 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A client that fetches rows is neither idle nor stalled. */
@@ -28,7 +28,8 @@ class FetchingTest extends GatewayFixture {
     client.query("BEGIN; DECLARE c CURSOR FOR SELECT n FROM numbers");
     for (String step : List.of("NEXT 1", "2 2", "NEXT 4")) {
       String[] parts = step.split(" ", -1);
-      assertThat(client.parse("", "FETCH " + parts[0] + " FROM c").bind("", "").execute("", 1).sync())
+      assertThat(
+              client.parse("", "FETCH " + parts[0] + " FROM c").bind("", "").execute("", 1).sync())
           .contains("row " + parts[1]);
     }
     assertThat(client.value("FETCH c")).isEqualTo("5");

@@ -2,16 +2,16 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.tidemark.dataflow.heap.HeapShard;
-import java.util.stream.Stream;
 
 /** A confirmed write survives, or has been seen by the transaction that gives its table up. */
 class InterleavingsTest extends GatewayFixture {
@@ -55,7 +55,8 @@ class InterleavingsTest extends GatewayFixture {
           new Ending(List.of(RENAME, "DROP TABLE old"), Seen.COUNT),
           new Ending(List.of(RENAME), Seen.VALUES),
           new Ending(List.of(RENAME, "CREATE TABLE notes (n bigint)"), Seen.VALUES),
-          new Ending(List.of("CREATE SCHEMA attic", "ALTER TABLE notes SET SCHEMA attic"), Seen.VALUES));
+          new Ending(
+              List.of("CREATE SCHEMA attic", "ALTER TABLE notes SET SCHEMA attic"), Seen.VALUES));
 
   @Test
   void aWriteConflictsWithJustThoseWhoHaveLookedBeforeIt() throws IOException {
@@ -85,7 +86,9 @@ class InterleavingsTest extends GatewayFixture {
   @Test
   void aTableThatGetsItsNameBackIsNotGivenUp() throws IOException {
     cluster.stored = new HeapShard();
-    run(List.of("BEGIN; SELECT * FROM notes WHERE n = 1", RENAME, "ALTER TABLE old RENAME TO notes"));
+    run(
+        List.of(
+            "BEGIN; SELECT * FROM notes WHERE n = 1", RENAME, "ALTER TABLE old RENAME TO notes"));
     try (WireClient other = connect()) {
       other.query("INSERT INTO notes VALUES (2, 'b')");
     }

@@ -411,10 +411,20 @@ public sealed interface ToCoordinator {
   /**
    * Names all advisory locks that a gateway's sessions hold or want, and so gives up all others.
    *
-   * @param round rises with each such message, also from one process to the next
+   * @param process tells the gateway from its earlier runs, whose locks it does not give up
+   * @param round rises with each such message
    * @param sentNanos by the gateway's clock
+   * @param era that of the coordinators whose votes it counts
+   * @param doubts how many of its holders' changes have had an unknown outcome
    */
-  record ClaimLocks(long round, long sentNanos, List<Long> held, List<Long> wanted)
+  record ClaimLocks(
+      long process,
+      long round,
+      long sentNanos,
+      int era,
+      long doubts,
+      List<Long> held,
+      List<Long> wanted)
       implements ToCoordinator {
     /** For how long after it has sent a claim a gateway acts on what was granted. */
     public static final Duration TRUSTED = Duration.ofSeconds(10);

@@ -74,9 +74,16 @@ public sealed interface ToGateway {
    * Answers {@link ToCoordinator.ClaimLocks}. A key that is in neither list is undecided.
    *
    * @param catalogVersion has all DDL of the granted keys' earlier holders
+   * @param doubtMark changes whenever a key may have become free while a write of its holder was
+   *     unsettled
    */
   record LocksGranted(
-      long round, long sentNanos, List<Long> granted, List<Long> taken, long catalogVersion)
+      long round,
+      long sentNanos,
+      List<Long> granted,
+      List<Long> taken,
+      long catalogVersion,
+      long doubtMark)
       implements ToGateway {}
 
   /** The sessions of one of {@code gateways} that an order has reached. */

@@ -45,6 +45,11 @@ final class AdvisoryLocks {
       new Outcome.Failed(
           SqlState.CANNOT_CONNECT_NOW, "the lock waits for earlier DDL, and no epochs commit");
 
+  private static final Outcome.Failed WRITES_PENDING =
+      new Outcome.Failed(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the lock waits for writes of its last holder, and no epochs commit");
+
   private final Platform platform;
   private final Clock clock;
   private final Loop loop;
@@ -53,7 +58,16 @@ final class AdvisoryLocks {
   private final IntConsumer endSession;
   private final Supplier<RandomGenerator> random;
   private final Map<Long, Claim> claims = new TreeMap<>();
+
+  /** Completes once a write that changes nothing is visible, and so all that came before it. */
+  private final Supplier<CompletableFuture<?>> emptyWrite;
+
+  /** The latest of each coordinator's doubts whose writes are known to be visible, or void. */
+  private final Map<NodeId, Long> settledMarks = new HashMap<>();
+
+  private final long process;
   private long round;
+  private long doubts;
   private boolean isRenewalDue;
 
   private record Request(
@@ -68,7 +82,9 @@ final class AdvisoryLocks {
       Loop loop,
       Supplier<CoordinatorList> roster,
       Visibility visibility,
+      Supplier<CompletableFuture<?>> emptyWrite,
       IntConsumer endSession) {
+    this.emptyWrite = emptyWrite;
     this.visibility = visibility;
     this.platform = platform;
     this.loop = loop;
@@ -76,7 +92,9 @@ final class AdvisoryLocks {
     this.endSession = endSession;
     clock = platform.clock();
     random = Suppliers.memoize(platform::newRandom);
-    round = clock.wallMillis() << 16;
+    process = clock.wallMillis();
+    // An answer to an earlier process must not pass for one to this.
+    round = process << 16;
   }
 
   /** Works as {@link Cluster#lock} does. Safe from any thread. */
@@ -118,7 +136,8 @@ final class AdvisoryLocks {
 
   private void send() {
     ToCoordinator message =
-        new ToCoordinator.ClaimLocks(++round, clock.nanos(), keys(true), keys(false));
+        new ToCoordinator.ClaimLocks(
+            process, ++round, clock.nanos(), roster.get().era(), doubts, keys(true), keys(false));
     roster
         .get()
         .coordinators()
@@ -157,11 +176,13 @@ final class AdvisoryLocks {
     /** When the last message that each coordinator has granted was sent. */
     private final Map<NodeId, Long> grants = new HashMap<>();
 
+    private final Map<NodeId, Long> doubtMarks = new HashMap<>();
     private final Set<NodeId> refusals = new HashSet<>();
     private volatile long confirmedNanos;
     volatile boolean isHeld;
     private boolean hasEndedSession;
     private long catalogVersion;
+    private int era;
 
     /** Its session, and each of that one's changes that may still take effect. */
     private int users = 1;
@@ -171,9 +192,14 @@ final class AdvisoryLocks {
     }
 
     void granted(NodeId coordinator, ToGateway.LocksGranted vote) {
-      grants.merge(coordinator, vote.sentNanos(), Math::max);
-      catalogVersion = Math.max(catalogVersion, vote.catalogVersion());
       CoordinatorList voters = roster.get();
+      if (voters.era() != era) {
+        era = voters.era();
+        grants.clear();
+      }
+      grants.merge(coordinator, vote.sentNanos(), Math::max);
+      doubtMarks.put(coordinator, vote.doubtMark());
+      catalogVersion = Math.max(catalogVersion, vote.catalogVersion());
       List<Long> times =
           voters.coordinators().stream()
               .filter(grants::containsKey)
@@ -195,6 +221,7 @@ final class AdvisoryLocks {
       var _ =
           visibility
               .await(snapshot -> snapshot.catalog().version() >= version, DDL_PENDING)
+              .thenComposeAsync(_ -> settleDoubts(), loop)
               .whenCompleteAsync(
                   (_, failure) -> {
                     if (failure != null) {
@@ -205,6 +232,23 @@ final class AdvisoryLocks {
                     }
                   },
                   loop);
+    }
+
+    /**
+     * A write whose outcome its holder never learnt can no longer begin. But it may lie in an epoch
+     * that has yet to be served, however long that takes.
+     */
+    private CompletableFuture<?> settleDoubts() {
+      Map<NodeId, Long> marks = Map.copyOf(doubtMarks);
+      if (settledMarks.entrySet().containsAll(marks.entrySet())) {
+        return CompletableFuture.completedFuture(marks);
+      }
+      // Only the second is sure to be in an epoch that has opened after the grant.
+      return emptyWrite
+          .get()
+          .thenCompose(_ -> emptyWrite.get())
+          .exceptionallyCompose(_ -> CompletableFuture.failedFuture(WRITES_PENDING.toException()))
+          .thenRunAsync(() -> settledMarks.putAll(marks), loop);
     }
 
     @Override
@@ -252,7 +296,12 @@ final class AdvisoryLocks {
                 if (failure == null || hadNoEffect(failure)) {
                   dropUser();
                 } else {
-                  loop.schedule(ToCoordinator.ClaimLocks.DOUBT, this::dropUser);
+                  loop.schedule(
+                      ToCoordinator.ClaimLocks.DOUBT,
+                      () -> {
+                        doubts++;
+                        dropUser();
+                      });
                 }
               },
               loop);

@@ -20,6 +20,7 @@ import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.protocol.WorkerReport;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Cluster.Confirmation;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
@@ -105,7 +106,14 @@ public final class ClusterClient implements Cluster {
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
-    locks = new AdvisoryLocks(platform, loop, roster, visibility, sessions::terminate);
+    locks =
+        new AdvisoryLocks(
+            platform,
+            loop,
+            roster,
+            visibility,
+            () -> write(Transaction.nothing()),
+            sessions::terminate);
     formulas = new FailingFormulas(platform, loop, this::newest);
     commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
     refusals = new Refusals(commands, loop);

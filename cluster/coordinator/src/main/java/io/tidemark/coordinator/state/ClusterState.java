@@ -178,6 +178,11 @@ public final class ClusterState {
     return format;
   }
 
+  /** Returns whether the audit log can take some DDL without losing its author's recent changes. */
+  public boolean canAudit(Command.Define define) {
+    return audit.hasRoom(define, history().newestCatalog().roles());
+  }
+
   public List<AuditEvent> audited() {
     return audit.events();
   }

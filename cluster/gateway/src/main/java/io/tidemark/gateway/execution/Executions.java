@@ -82,7 +82,8 @@ public final class Executions {
       case Statement.Write write -> {
         Reads.checkStaleness(session, write, planning.snapshot());
         yield Restriction.over(
-            () -> Writes.start(session, planning, write, parameters, restriction, alone), restriction);
+            () -> Writes.start(session, planning, write, parameters, restriction, alone),
+            restriction);
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl ->

@@ -63,7 +63,8 @@ final class LoneWrite implements Execution {
   /** Null while the statement is being bound again. */
   private @Nullable Execution attempt;
 
-  LoneWrite(Session session, Planning planning, Vector[] parameters, @Nullable Restriction restriction) {
+  LoneWrite(
+      Session session, Planning planning, Vector[] parameters, @Nullable Restriction restriction) {
     this.session = session;
     this.planning = planning;
     this.parameters = parameters;
@@ -163,7 +164,8 @@ final class LoneWrite implements Execution {
       return reserve(write, (Relation.Table) catalog.get(write.table()));
     }
     QueryContext context =
-        Reads.contextUnder(restriction, planning.snapshot(), SessionCalls.withReadings(session, planning, values));
+        Reads.contextUnder(
+            restriction, planning.snapshot(), SessionCalls.withReadings(session, planning, values));
     Executor background = session.services().background();
     LongConsumer memory = session.transaction().memory();
     Upload upload = session.transaction().newLoneUpload();

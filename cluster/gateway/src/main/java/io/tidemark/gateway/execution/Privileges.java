@@ -1,10 +1,8 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.Masking;
-import java.util.Collection;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
-import io.tidemark.gateway.session.PendingDdl;
+import io.tidemark.gateway.session.Masking;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.plan.Rels;
@@ -24,6 +22,7 @@ import io.tidemark.router.Cluster;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,9 @@ final class Privileges {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
     }
-    return hidesRows || readsCatalog(plan) ? new Restriction(judge, hidesRows ? Masking.of(plan) : null) : null;
+    return hidesRows || readsCatalog(plan)
+        ? new Restriction(judge, hidesRows ? Masking.of(plan) : null)
+        : null;
   }
 
   /** Checks what a plan does besides using relations. */

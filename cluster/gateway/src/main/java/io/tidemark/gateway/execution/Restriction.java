@@ -1,13 +1,11 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.session.Masking;
-import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
@@ -17,10 +15,7 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
-import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,31 +33,31 @@ public record Restriction(Authorizer judge, @Nullable Masking masking) {
     }
     Execution change = restriction.discreetly(start);
     return new Execution() {
-          @Override
-          public Step next() {
-            return restriction.discreetly(change::next);
-          }
+      @Override
+      public Step next() {
+        return restriction.discreetly(change::next);
+      }
 
-          @Override
-          public void rest() {
-            change.rest();
-          }
+      @Override
+      public void rest() {
+        change.rest();
+      }
 
-          @Override
-          public boolean isReady() {
-            return change.isReady();
-          }
+      @Override
+      public boolean isReady() {
+        return change.isReady();
+      }
 
-          @Override
-          public String tag(long rowsSent) {
-            return change.tag(rowsSent);
-          }
+      @Override
+      public String tag(long rowsSent) {
+        return change.tag(rowsSent);
+      }
 
-          @Override
-          public void close() {
-            change.close();
-          }
-        };
+      @Override
+      public void close() {
+        change.close();
+      }
+    };
   }
 
   Cursor open(PreparedQuery query, Snapshot snapshot, Vector[] parameters) {

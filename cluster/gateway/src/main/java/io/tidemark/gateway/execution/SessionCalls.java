@@ -159,10 +159,8 @@ final class SessionCalls {
           session.pins().giveBack(number(arguments[0]))
               ? afterChange(cluster.release(number(arguments[0])), withResult)
               : withResult.apply(false);
-      case WAIT_FOR_OFFSET ->
-          afterWait(waitForOffset(arguments), withResult);
-      case WAIT_FOR_LSN ->
-          afterWait(waitForLsn(arguments), withResult);
+      case WAIT_FOR_OFFSET -> afterWait(waitForOffset(arguments), withResult);
+      case WAIT_FOR_LSN -> afterWait(waitForLsn(arguments), withResult);
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
       case CURRENT_SETTING, CURRENT_USER, SESSION_USER, PG_BACKEND_PID, VERSION ->

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.session.Masking;
 import io.tidemark.gateway.planning.Plan;
+import io.tidemark.gateway.session.Masking;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Actor;

@@ -90,7 +90,11 @@ public record Subscribing(
                 namesOf(planning.plan())),
             readings(session, planning, parameters));
     SubscriberRights rights =
-        new SubscriberRights(session.services().cluster(), session.actor(), planning.plan(), planning.snapshot().catalog().version());
+        new SubscriberRights(
+            session.services().cluster(),
+            session.actor(),
+            planning.plan(),
+            planning.snapshot().catalog().version());
     rights.checkRunning();
     Subscription subscription =
         new Subscription(

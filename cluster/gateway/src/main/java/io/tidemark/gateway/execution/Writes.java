@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.gateway.copy.CopiedRows;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -30,6 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 final class Writes {
@@ -57,7 +57,8 @@ final class Writes {
     Snapshot snapshot = planning.snapshot();
     Catalog catalog = transaction.catalogForWrites(snapshot);
     QueryContext context =
-        Reads.contextUnder(restriction, snapshot, SessionCalls.withReadings(session, planning, parameters));
+        Reads.contextUnder(
+            restriction, snapshot, SessionCalls.withReadings(session, planning, parameters));
     Executor background = session.services().background();
     transaction.keep(snapshot);
     transaction.claim(session.actor(), planning.plan());

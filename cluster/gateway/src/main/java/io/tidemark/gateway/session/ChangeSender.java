@@ -1,12 +1,12 @@
 package io.tidemark.gateway.session;
 
-import java.util.List;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,18 +1,17 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.catalog.BackupDefinition;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.ddl.StepRunner;
-import io.tidemark.gateway.planning.Plan;
-import java.util.LinkedHashMap;
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.types.RelationId;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.futures.ClientFutures;
 import com.google.common.math.LongMath;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.catalog.Actor;

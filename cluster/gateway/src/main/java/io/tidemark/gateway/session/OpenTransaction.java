@@ -2,10 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.gateway.planning.Plan;
-import java.util.EnumSet;
-import java.util.Set;
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.SessionStatement;
@@ -17,8 +15,10 @@ import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

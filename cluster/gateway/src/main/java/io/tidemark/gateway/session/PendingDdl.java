@@ -2,11 +2,10 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.access.Permissions;
-import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
@@ -16,6 +15,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;

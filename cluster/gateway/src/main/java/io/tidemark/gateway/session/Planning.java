@@ -2,8 +2,6 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.Future;
-import java.util.Set;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -28,7 +26,9 @@ import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

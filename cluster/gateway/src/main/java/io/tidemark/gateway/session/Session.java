@@ -1,16 +1,16 @@
 package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
-import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.access.Authorizer;
+
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.gateway.planning.TransactionTexts;
 import io.tidemark.plan.access.AuditEvent;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;

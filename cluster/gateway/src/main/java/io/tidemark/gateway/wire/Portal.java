@@ -1,12 +1,12 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Settings;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.Activity;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Settings;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;

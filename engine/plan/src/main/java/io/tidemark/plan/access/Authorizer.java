@@ -2,15 +2,14 @@ package io.tidemark.plan.access;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.rights.Acl;
-import io.tidemark.plan.catalog.Principal;
-import java.util.function.UnaryOperator;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.ViewPurpose;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.User;
@@ -18,6 +17,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package io.tidemark.plan.access;
 
-import io.tidemark.plan.upstream.SlotOptions;
-import java.util.Collection;
-import java.util.Set;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.BackupDefinition;
@@ -16,12 +13,15 @@ import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Schema;
+import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +136,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
       }
       case AccessChange.DropSchemas drop -> {
         drop.names().forEach(this::ownedSchema);
-        drop.names().stream().filter(_ -> drop.cascade()).forEach(name -> mayLose(withDependents(inSchema(name))));
+        drop.names().stream()
+            .filter(_ -> drop.cascade())
+            .forEach(name -> mayLose(withDependents(inSchema(name))));
       }
     }
   }
@@ -265,7 +267,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
 
   /** Returns the sources, and all that is made of their events. */
   private Set<RelationId> holdersOfEvents() {
-    return withDependents(catalog.userRelations().stream().filter(each -> each instanceof Relation.Source && !SlotOptions.areIn(each)))
+    return withDependents(
+            catalog.userRelations().stream()
+                .filter(each -> each instanceof Relation.Source && !SlotOptions.areIn(each)))
         .stream()
         .map(Relation::id)
         .collect(Collectors.toSet());

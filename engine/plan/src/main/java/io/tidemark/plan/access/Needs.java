@@ -67,9 +67,7 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
     if (statement instanceof Statement.Ddl ddl) {
       // Its errors may quote the rows that a build has read, or that have stopped an input.
       List<Relation> inputs =
-          ddl.added().stream()
-              .flatMap(view -> inputsOf(view, catalog).stream())
-              .toList();
+          ddl.added().stream().flatMap(view -> inputsOf(view, catalog).stream()).toList();
       return new Needs(
           Permissions.of(catalog),
           List.of(),

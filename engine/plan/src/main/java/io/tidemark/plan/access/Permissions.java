@@ -23,7 +23,10 @@ public record Permissions(Roles roles, Grants grants, Access access) {
     return of(earlier).equals(of(later))
         && earlier.userRelations().stream()
             .allMatch(each ->
-                later.find(each.id()).filter(now -> now.header().equals(each.header())).isPresent());
+                later
+                    .find(each.id())
+                    .filter(now -> now.header().equals(each.header()))
+                    .isPresent());
   }
 
   /** Returns whether anything has been granted or revoked on a relation. */

@@ -41,7 +41,7 @@ final class AccessChanges {
   }
 
   /** Pauses the sinks that would go on sending what their owners may no longer read. */
-  static Catalog withoutForbiddenSinks(Catalog catalog) {
+  private static Catalog withoutForbiddenSinks(Catalog catalog) {
     Catalog after = catalog;
     for (Relation.View view : catalog.views().toList()) {
       if (view.purpose() instanceof ViewPurpose.Sending sending) {

@@ -42,7 +42,7 @@ public final class CatalogChanges {
     return switch (ddl) {
       case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
       case Statement.Create create -> create(catalog, create);
-      case Statement.Replace replace -> AccessChanges.withoutForbiddenSinks(withLiveState(replace(catalog, replace, errors)));
+      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
       case Statement.Drop drop -> drop(catalog, drop);
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);

@@ -1,38 +1,19 @@
 package io.tidemark.plan.ddl;
 
 import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.tidemark.plan.access.Authorizer;
-import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.catalog.Build;
+
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Definition;
-import io.tidemark.plan.catalog.Footprint;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
-import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.RelationStatus;
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Runs a transaction's steps on a catalog that may be newer than the one that they were bound to.

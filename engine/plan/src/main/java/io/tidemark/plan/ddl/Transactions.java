@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
@@ -30,7 +29,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

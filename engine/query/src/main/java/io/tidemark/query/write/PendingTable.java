@@ -82,7 +82,12 @@ final class PendingTable {
   /** Names the table's pieces in the upload, once there are any. */
   private OptionalInt slot = OptionalInt.empty();
 
-  PendingTable(Relation.Table table, WriteBudget whole, Upload upload, TablesRead reads, TableWrites.Mode mode) {
+  PendingTable(
+      Relation.Table table,
+      WriteBudget whole,
+      Upload upload,
+      TablesRead reads,
+      TableWrites.Mode mode) {
     this.reads = reads;
     this.upload = upload;
     this.mode = mode;

@@ -134,7 +134,8 @@ public final class PendingWrites implements Transaction {
   /** Forgets a table's earlier writes. */
   private void begin(RelationId id, Catalog catalog, TableWrites.Mode mode) {
     PendingTable earlier =
-        tables.put(id, new PendingTable(TableChange.tableIn(catalog, id), budget, upload, reads, mode));
+        tables.put(
+            id, new PendingTable(TableChange.tableIn(catalog, id), budget, upload, reads, mode));
     if (earlier != null) {
       earlier.budget().giveBackAll();
     }

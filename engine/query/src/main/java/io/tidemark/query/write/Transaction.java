@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.Returning;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteResult;
+import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -87,6 +88,11 @@ public interface Transaction {
   static CompletableFuture<byte[]> deleteByKeys(
       Statement.Delete delete, Catalog catalog, QueryContext context, Executor executor) {
     return DeletedKeys.find(delete, catalog, context, executor);
+  }
+
+  /** Returns a request that changes nothing, and that neither a lock nor a full disk holds up. */
+  static byte[] nothing() {
+    return WritePreconditions.NONE.begin(RequestKind.RESERVE).toBytes();
   }
 
   /** Returns whether a request has all its rows in it, and so can be sent again after it failed. */

@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind;
 
 import io.tidemark.plan.access.Authorizer;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a statement's plan depends on besides its text and the catalog.
@@ -17,7 +17,12 @@ import java.util.Set;
  * @param judge has the present rights, if the catalog's may be out of date. A plan that is bound
  *     with one is for one run.
  */
-public record Outlook(Zone zone, List<String> path, Actor actor, Set<QualifiedName> only, @Nullable Authorizer judge) {
+public record Outlook(
+    Zone zone,
+    List<String> path,
+    Actor actor,
+    Set<QualifiedName> only,
+    @Nullable Authorizer judge) {
   public Outlook(Zone zone, List<String> path, Actor actor, Set<QualifiedName> only) {
     this(zone, path, actor, only, null);
   }

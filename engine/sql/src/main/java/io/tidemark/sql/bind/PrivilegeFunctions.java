@@ -5,14 +5,14 @@ import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.lookUp;
 import static io.tidemark.sql.bind.Terms.text;
 
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.access.Authorizer;
 import com.google.common.collect.Maps;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.BuiltInRole;

@@ -1,24 +1,15 @@
 package io.tidemark.systemtests.clients;
 
 import static io.tidemark.systemtests.clients.GrantsTest.run;
-import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.testkit.Commands;
-import io.tidemark.testkit.FreePorts;
+
 import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,7 +54,8 @@ class LostRightsTest {
         CREATE VIEW by_role AS SELECT note FROM pay WHERE pg_has_role('hr', 'member');
         CREATE VIEW by_table AS SELECT note FROM pay WHERE has_table_privilege('firm.pay', 'SELECT');
         CREATE VIEW by_schema AS SELECT note FROM pay WHERE has_schema_privilege('firm', 'CREATE');
-        GRANT SELECT ON parsed, by_role, by_table, by_schema TO ann""");
+        GRANT SELECT ON parsed, by_role, by_table, by_schema TO ann\
+        """);
     ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("user=tidemark", "user=ann"));
     run(ann, "SET search_path = ann, firm; CREATE TABLE own (note text)");
   }
@@ -82,25 +74,47 @@ class LostRightsTest {
     String demote = "ALTER ROLE ann NOSUPERUSER";
     List<Loss> losses =
         List.of(
-            new Loss("GRANT SELECT ON pay TO ann", "REVOKE SELECT ON pay FROM ann", copy.formatted("pay"), DENIED),
+            new Loss(
+                "GRANT SELECT ON pay TO ann",
+                "REVOKE SELECT ON pay FROM ann",
+                copy.formatted("pay"),
+                DENIED),
             new Loss(
                 "CREATE OR REPLACE VIEW v AS TABLE pay; GRANT SELECT ON v TO ann",
                 "REVOKE SELECT ON v FROM ann; CREATE OR REPLACE VIEW v AS SELECT note || '' AS note FROM pay",
                 copy.formatted("v"),
                 DENIED),
-            new Loss(promote, demote, "COPY (SELECT 1 AS n) TO 'file://%s' (FORMAT parquet)".formatted(folder), DENIED),
+            new Loss(
+                promote,
+                demote,
+                "COPY (SELECT 1 AS n) TO 'file://%s' (FORMAT parquet)".formatted(folder),
+                DENIED),
             new Loss(promote, demote, "CREATE ROLE stand_in SUPERUSER", DENIED),
             new Loss("GRANT hr TO ann", "REVOKE hr FROM ann", "SET ROLE hr", DENIED),
             new Loss("GRANT hr TO ann", "REVOKE hr FROM ann", copy.formatted("by_role"), "[]"),
-            new Loss("GRANT pg_read_all_data TO ann", "REVOKE pg_read_all_data FROM ann", copy.formatted("parsed"), "22P02"),
-            new Loss("GRANT USAGE ON SCHEMA firm TO ann", "REVOKE USAGE ON SCHEMA firm FROM ann", copy.formatted("by_role"), "42P01"),
-            new Loss("GRANT USAGE ON SCHEMA firm TO ann", "GRANT SELECT ON pay TO ann", copy.formatted("pay"), "[secret]"));
+            new Loss(
+                "GRANT pg_read_all_data TO ann",
+                "REVOKE pg_read_all_data FROM ann",
+                copy.formatted("parsed"),
+                "22P02"),
+            new Loss(
+                "GRANT USAGE ON SCHEMA firm TO ann",
+                "REVOKE USAGE ON SCHEMA firm FROM ann",
+                copy.formatted("by_role"),
+                "42P01"),
+            new Loss(
+                "GRANT USAGE ON SCHEMA firm TO ann",
+                "GRANT SELECT ON pay TO ann",
+                copy.formatted("pay"),
+                "[secret]"));
     for (Loss each : losses) {
       for (String opening : List.of("TABLE own", "CREATE TABLE harmless (n int)")) {
         run(admin, each.before);
         run(ann, "BEGIN; " + opening);
         run(admin, each.loss);
-        assertThat(outcome(each.statement)).as("%s after %s", each, opening).isEqualTo(each.outcome);
+        assertThat(outcome(each.statement))
+            .as("%s after %s", each, opening)
+            .isEqualTo(each.outcome);
         run(ann, "ROLLBACK");
       }
     }
@@ -109,18 +123,25 @@ class LostRightsTest {
   @Test
   void aTransactionsOwnRelationsAreNotMistakenForThoseThatTookTheirIds() throws SQLException {
     run(ann, "BEGIN; CREATE TABLE mine (n int); CREATE VIEW peek AS TABLE pay");
-    run(admin, "CREATE TABLE first (n int); CREATE VIEW second AS TABLE pay; GRANT SELECT ON second TO ann");
-    run(ann, "INSERT INTO mine VALUES (1); CREATE INDEX ON mine (n); ALTER TABLE mine RENAME TO kept");
+    run(
+        admin,
+        "CREATE TABLE first (n int); CREATE VIEW second AS TABLE pay; GRANT SELECT ON second TO ann");
+    run(
+        ann,
+        "INSERT INTO mine VALUES (1); CREATE INDEX ON mine (n); ALTER TABLE mine RENAME TO kept");
     run(ann, "REVOKE INSERT ON kept FROM ann; COMMIT");
     assertThat(outcome("TABLE kept")).isEqualTo("[1]");
     assertThat(outcome("TABLE peek")).isEqualTo(DENIED);
   }
 
   @Test
-  void aCommitNeedsTheRightToAViewThatWasReplacedAndToAUrl(@TempDir Path folder) throws SQLException {
+  void aCommitNeedsTheRightToAViewThatWasReplacedAndToAUrl(@TempDir Path folder)
+      throws SQLException {
     run(admin, "CREATE VIEW v AS TABLE pay; GRANT SELECT ON v TO ann");
     run(ann, "BEGIN; INSERT INTO own TABLE v");
-    run(admin, "REVOKE SELECT ON v FROM ann; CREATE OR REPLACE VIEW v AS SELECT note || '' AS note FROM pay");
+    run(
+        admin,
+        "REVOKE SELECT ON v FROM ann; CREATE OR REPLACE VIEW v AS SELECT note || '' AS note FROM pay");
     assertThat(outcome("COMMIT")).isEqualTo(DENIED);
 
     run(admin, "COPY pay TO 'file://%s' (FORMAT parquet)".formatted(folder));
@@ -139,7 +160,9 @@ class LostRightsTest {
     assertThat(reads).allSatisfy(sql -> assertThat(outcome(sql)).isEqualTo("[secret]"));
     assertThat(outcome("SHOW CREATE ROLE hr")).contains("CREATE ROLE hr");
 
-    run(admin, "REVOKE hr FROM ann; REVOKE SELECT ON pay FROM ann; REVOKE CREATE ON SCHEMA firm FROM ann");
+    run(
+        admin,
+        "REVOKE hr FROM ann; REVOKE SELECT ON pay FROM ann; REVOKE CREATE ON SCHEMA firm FROM ann");
     assertThat(reads).allSatisfy(sql -> assertThat(outcome(sql)).isEqualTo("[]"));
     assertThat(outcome("SHOW CREATE ROLE hr")).isEqualTo(DENIED);
   }
@@ -149,7 +172,9 @@ class LostRightsTest {
     run(ann, "CREATE VIEW report AS SELECT note FROM pay");
     String pin = run(ann, "SELECT pin_epoch()").getFirst();
     run(ann, "CREATE OR REPLACE VIEW report AS SELECT count(*) || ' people' AS note FROM pay");
-    run(admin, "GRANT SELECT ON pay TO hr; ALTER VIEW ann.report OWNER TO hr; GRANT SELECT ON ann.report TO ann");
+    run(
+        admin,
+        "GRANT SELECT ON pay TO hr; ALTER VIEW ann.report OWNER TO hr; GRANT SELECT ON ann.report TO ann");
     assertThat(outcome("TABLE report")).isEqualTo("[1 people]");
     run(ann, "SET read_epoch = " + pin);
     assertThat(outcome("TABLE report")).isEqualTo(DENIED);

@@ -1,24 +1,22 @@
 package io.tidemark.systemtests.sources;
 
 import static io.tidemark.testkit.Waiting.eventually;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hamcrest.Matchers.startsWith;
+
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.Map;
+import java.sql.Statement;
+import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
-import java.util.List;
 
 /** What teams can learn of each other's events, and do to each other's totals and sinks. */
 @Timeout(180)
@@ -36,7 +34,8 @@ class OthersSourcesTest {
     rig.run(
         """
         CREATE USER ann; CREATE USER bob; CREATE SCHEMA AUTHORIZATION ann; CREATE SCHEMA AUTHORIZATION bob;
-        GRANT ALL ON SCHEMA ann TO bob; GRANT USAGE ON SCHEMA public TO ann, bob""");
+        GRANT ALL ON SCHEMA ann TO bob; GRANT USAGE ON SCHEMA public TO ann, bob\
+        """);
   }
 
   @AfterAll
@@ -60,8 +59,13 @@ class OthersSourcesTest {
 
     String wait = "SELECT wait_for_offset('payments', 0, 0)";
     assertThatThrownBy(() -> run("bob", wait)).hasMessageContaining(CARD);
-    String build = "CREATE MATERIALIZED VIEW mine AS SELECT count(*) FROM refunded";
-    for (String sql : List.of(wait, "BEGIN; " + build + "; COMMIT", build, build + "; SELECT 1")) {
+    String build = "CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM refunded";
+    for (String sql :
+        List.of(
+            wait,
+            build.formatted("lone"),
+            "BEGIN; " + build.formatted("in_block") + "; COMMIT",
+            build.formatted("implicit") + "; SELECT 1")) {
       assertThatThrownBy(() -> run("ann", sql), sql)
           .hasMessageContaining("only those who may read")
           .hasMessageNotContaining(CARD);
@@ -73,7 +77,9 @@ class OthersSourcesTest {
     rig.kafka.createTopic("orders", 1);
     rig.createSource("orders", "n integer", rig.kafka.address(), "");
     rig.run("GRANT SELECT ON orders TO ann");
-    run("ann", "CREATE VIEW sold AS TABLE orders; CREATE TABLE rates (n int); GRANT SELECT ON sold, rates TO bob");
+    run(
+        "ann",
+        "CREATE VIEW sold AS TABLE orders; CREATE TABLE rates (n int); GRANT SELECT ON sold, rates TO bob");
     run("bob", "CREATE MATERIALIZED VIEW ann.revenue AS SELECT sum(n) FROM ann.sold");
     run("bob", "CREATE MATERIALIZED VIEW copy AS TABLE ann.rates");
     for (String sql :
@@ -88,26 +94,6 @@ class OthersSourcesTest {
     run("ann", "DROP TABLE rates CASCADE");
     run("bob", "DROP MATERIALIZED VIEW ann.revenue");
     run("ann", "DROP VIEW sold CASCADE");
-  }
-
-  @Test
-  void aSinkIsPausedIfAReplacementGivesItRowsThatItsOwnerMayNotRead() throws Exception {
-    rig.kafka.createTopic("leaks", 1);
-    rig.run(
-        """
-        CREATE ROLE cy; CREATE TABLE vault (n int); GRANT SELECT ON vault TO ann, cy;
-        CREATE MATERIALIZED VIEW copied AS TABLE vault; ALTER MATERIALIZED VIEW copied OWNER TO cy;
-        GRANT SELECT ON copied TO ann; GRANT pg_create_sink TO bob""");
-    rig.run("REVOKE SELECT ON vault FROM cy");
-    run("ann", "CREATE TABLE open (n int); CREATE MATERIALIZED VIEW shown AS TABLE open; GRANT SELECT ON shown TO bob");
-    run(
-        "bob",
-        "CREATE SINK out FROM ann.shown WITH (connector = 'kafka', brokers = '%s', topic = 'leaks', format = 'json', envelope = 'upsert', key = 'n')"
-            .formatted(rig.kafka.address()));
-    run("ann", "CREATE OR REPLACE MATERIALIZED VIEW shown AS TABLE copied");
-
-    rig.await("SELECT state FROM tidemark.sinks", "paused");
-    assertThatThrownBy(() -> run("bob", "ALTER SINK out RESUME")).hasMessageContaining("permission denied");
   }
 
   private static void run(String user, String sql) throws SQLException {

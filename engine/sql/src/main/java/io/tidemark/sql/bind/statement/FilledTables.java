@@ -1,9 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundStatement;
@@ -57,13 +57,26 @@ final class FilledTables {
     if (catalog.holderOf(name).isPresent()) {
       // The CREATE fails or does nothing in this catalog. In a later one it would lack its rows.
       return new BoundStatement(
-          new SessionStatement.Nothing("CREATE TABLE AS"), parameters.types(), List.of(), List.of(), create, null, false);
+          new SessionStatement.Nothing("CREATE TABLE AS"),
+          parameters.types(),
+          List.of(),
+          List.of(),
+          create,
+          null,
+          false);
     }
     Statement.Insert insert =
         new Statement.Insert(new RelationId(catalog.nextId()), rows.plan(), null);
     binding.inputs().refuseMarkedTexts();
     Effects.requireKept(binding.typing().effects(), insert);
-    return new BoundStatement(insert, parameters.types(), binding.named(), List.of(), create, null, binding.asksForRights());
+    return new BoundStatement(
+        insert,
+        parameters.types(),
+        binding.named(),
+        List.of(),
+        create,
+        null,
+        binding.asksForRights());
   }
 
   private static void check(List<Column> columns) {
