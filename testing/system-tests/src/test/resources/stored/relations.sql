@@ -3,9 +3,9 @@ CREATE TABLE t (id BIGINT PRIMARY KEY, small SMALLINT NOT NULL, flag BOOLEAN, na
 CREATE TABLE unkeyed (k INTEGER, note TEXT);
 CREATE TABLE ballast (id BIGINT PRIMARY KEY, filler TEXT);
 CREATE SOURCE events (id BIGINT, k INTEGER, name TEXT, price NUMERIC(8, 2), weight NUMERIC, ratio DOUBLE PRECISION, span INTERVAL, at TIMESTAMPTZ)
-  WITH (connector = 'kafka', brokers = '$BROKERS', topic = 'events', format = 'json');
+  WITH (connector = 'kafka', brokers = '$BROKERS', topic = 'events', format = 'json', on_error = 'reject');
 CREATE SOURCE items (sku TEXT PRIMARY KEY, k INTEGER, units BIGINT)
-  WITH (connector = 'kafka', brokers = '$BROKERS', topic = 'items', format = 'json', envelope = 'upsert');
+  WITH (connector = 'kafka', brokers = '$BROKERS', topic = 'items', format = 'json', on_error = 'reject', envelope = 'upsert');
 CREATE SOURCE generated (seller_id BIGINT, country TEXT)
   WITH (connector = 'marketplace', stream = 'orders', start = '2020-01-01T00:00:00Z', sellers = '20', events = '300');
 CREATE VIEW cheap AS SELECT id, name, price FROM t WHERE price < 50;

@@ -385,9 +385,34 @@ class KafkaRulesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void byDefaultJustTheEventsBeforeEachPositionArriveAndNoBadOneIsPassed(int seed) {
+    Random random = new Random(seed);
+    int partitions = 3;
+    int events = 20_000;
+    int bad = seed == 1 ? 0 : random.nextInt(events);
+    TestTopic topic = create("stopping" + seed, partitions, Map.of());
+    var producer = topic.producer(Map.of("compression.type", seed % 2 == 0 ? "lz4" : "none", "batch.size", seed > 3 ? 500_000 : 700, "linger.ms", 999));
+    for (int n = 0; n < partitions * events; n++) {
+      String value = n == partitions * bad ? "{\"n\": \"none\"}" : TestTopic.event(n);
+      var _ = producer.send(new ProducerRecord<>(topic.name, n % partitions, null, value));
+    }
+    producer.flush();
+    IntStream.range(0, partitions).forEach(partition -> topic.seek(partition, 0));
+
+    assertThat(topic.readUntilFailure()).contains("reject = '0:%d'".formatted(bad));
+    assertThat(topic.reader.position(0)).isEqualTo(bad);
+    assertThat(topic.received.rejections).isEmpty();
+    assertThat(topic.numbers().stream().sorted().toList())
+        .isEqualTo(IntStream.range(0, partitions * events).filter(n -> n / partitions < topic.reader.position(n % partitions)).boxed().toList());
+  }
+
   @Test
   void unreadableEventsAreRejectedAndTheirNeighboursAreNot() {
-    TestTopic topic = create("untidy", 1, Map.of());
+    broker.createTopic("untidy", 1);
+    TestTopic topic = new TestTopic(broker.address(), "untidy", " on_error=reject");
+    topics.add(topic);
     var producer = topic.producer(Map.of());
     for (String value : Arrays.asList("{\"n\":1}", "{\"n\":", "2}", null, "{\"N\":\"3\"}")) {
       var _ = producer.send(new ProducerRecord<>(topic.name, value));

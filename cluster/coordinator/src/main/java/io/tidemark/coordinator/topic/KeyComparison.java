@@ -157,10 +157,12 @@ final class KeyComparison {
   }
 
   /**
-   * The source may have passed a record whose schema the registry lacks, and would wait for it now.
+   * The source may have passed a record that cannot be read, or whose schema the registry lacks,
+   * and would stop or wait at it now.
    */
   private Relation.Source withoutWaits() {
     Map<String, String> options = new TreeMap<>(source.options());
+    options.put("on_error", "reject");
     if (options.containsKey("registry") && !"json".equalsIgnoreCase(options.get("format"))) {
       options.put("unknown_schema", "reject");
     }

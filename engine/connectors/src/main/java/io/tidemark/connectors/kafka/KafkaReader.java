@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.types.Vector;
+import io.tidemark.types.Batch;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll take
- * turns to cut slices from them. Only the cutting is serial within a partition, so one partition
- * can keep many lanes busy.
+ * turns to cut slices from them. Only the cutting is serial within a partition, and the decoding of a
+ * source that stops at bad events, so one partition can keep several lanes busy.
  */
 final class KafkaReader implements TopicReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
@@ -157,19 +159,18 @@ final class KafkaReader implements TopicReader {
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {
       slicer.positions.begin(sink.into(relation));
-      int count = decode(slicer, maxEvents, sink);
-      slicer.decoder().flush(rows -> slicer.positions.events(widths.cutSpaces().apply(rows)));
-      return count;
+      return deliver(slicer, maxEvents, sink);
     } finally {
-      if (slicer.release()) {
-        // The decoder's columns have grown to the size of that record.
+      // The decoder's columns have grown to the size of a large record, or have been cut short.
+      if (slicer.release() || slicer.positions.hasWithheld()) {
         slicers.remove(Thread.currentThread());
       }
     }
   }
 
-  private int decode(Slicer slicer, int maxEvents, Sink sink) {
+  private int deliver(Slicer slicer, int maxEvents, Sink sink) {
     int count = 0;
+    int rows = 0;
     int maxBytes = Math.min(BYTES_PER_POLL, sink.maxBytes());
     for (int bytes = 0; count < maxEvents && bytes < maxBytes; bytes += slicer.bytes) {
       Slicer.Order order = partitions.checkOut();
@@ -178,18 +179,55 @@ final class KafkaReader implements TopicReader {
       }
       try {
         slicer.cut(order, maxEvents - count, maxBytes);
-        if (slicer.count > 0) {
-          sink.claimed(order.partition().index, slicer.lastOffset);
+        if (!pass(order, slicer, sink)) {
+          break;
         }
-        partitions.checkIn(order, slicer);
-        slicer.decode(order, holes().in(order.partition().index), slicer.positions);
       } catch (UnreadableLog e) {
         partitions.fail(e.inPartition(order.partition().index));
         break;
       }
       count += slicer.count;
+      rows = slicer.decoder().size();
     }
+    int passed = rows;
+    slicer.decoder().flush(all -> {
+      if (passed > 0) {
+        slicer.positions.events(widths.cutSpaces().apply(cutTo(passed, all)));
+      }
+    });
     return count;
+  }
+
+  /** Decodes a slice and moves its partition past it, or returns false if it is taken back. */
+  private boolean pass(Slicer.Order order, Slicer slicer, Sink sink) throws UnreadableLog {
+    int partition = order.partition().index;
+    slicer.positions.setTentative(slicer.isTentative);
+    if (slicer.isTentative) {
+      slicer.decode(order, holes().in(partition), slicer.positions);
+      if (slicer.positions.hasWithheld()) {
+        partitions.takeBack(order, slicer);
+        return false;
+      }
+    }
+    if (slicer.count > 0) {
+      sink.claimed(partition, slicer.lastOffset);
+    }
+    partitions.checkIn(order, slicer);
+    if (!slicer.isTentative) {
+      slicer.decode(order, holes().in(partition), slicer.positions);
+    }
+    return true;
+  }
+
+  /** Leaves out the rows of a slice that was taken back, which are the last. */
+  private static Batch cutTo(int size, Batch rows) {
+    if (size == rows.size()) {
+      return rows;
+    }
+    for (Vector column : rows.columns()) {
+      column.size = size;
+    }
+    return new Batch(rows.columns(), size);
   }
 
   @Override

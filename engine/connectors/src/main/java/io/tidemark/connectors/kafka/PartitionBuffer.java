@@ -101,6 +101,7 @@ public final class PartitionBuffer {
   private boolean hasFetched;
 
   private long position;
+  private long trialEnd;
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
   private @Nullable Moment deletesKnown;
@@ -333,7 +334,7 @@ public final class PartitionBuffer {
       passGap();
       return null;
     }
-    return new Slicer.Order(this, first.batch, first.stored, resting, position, limit);
+    return new Slicer.Order(this, first.batch, first.stored, resting, position, limit, trialEnd);
   }
 
   /** Moves past a slice that was cut by the order. */
@@ -357,13 +358,23 @@ public final class PartitionBuffer {
     }
   }
 
-  /** Gives up the batches, which will be fetched again when they can be read. */
-  void park() {
-    OpenBatch open = budget.resume(resting);
+  /** Stays before a tentative slice, whose batch will be unpacked again. */
+  void takeBack(Slicer slice) {
+    trialEnd = slice.lastOffset + 1;
+    close(slice.resting);
+  }
+
+  private void close(@Nullable OpenBatch rested) {
+    OpenBatch open = budget.resume(rested);
     if (open != null) {
       open.close();
     }
     resting = null;
+  }
+
+  /** Gives up the batches, which will be fetched again when they can be read. */
+  void park() {
+    close(resting);
     free(heldBytes);
     batches.clear();
     deletesKnown = fetchOffset == position ? deletesKnown : null;

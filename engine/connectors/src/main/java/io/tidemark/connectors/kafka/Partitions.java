@@ -244,6 +244,17 @@ final class Partitions {
     }
   }
 
+  /** Lets other lanes have the order's partition, which stays before the slice. */
+  void takeBack(Slicer.Order order, Slicer slice) {
+    synchronized (this) {
+      busy--;
+      order.partition().busy = false;
+      order.partition().takeBack(slice);
+      offer(order.partition());
+    }
+    announce();
+  }
+
   private void offerRoom() {
     if (fetcherWaits) {
       fetcherWaits = false;

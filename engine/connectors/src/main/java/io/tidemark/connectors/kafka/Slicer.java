@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One lane's window on batches. It first cuts a slice: the next records of a partition that may be
  * read now, which are unpacked into the window. Then it decodes them, which cannot fail.
+ *
+ * <p>A source that stops at bad events must not move past one. Its slices are therefore tentative:
+ * one counts only if it is decoded without a rejection. Otherwise its records are cut once more,
+ * each after a trial.
  */
 public final class Slicer {
   /** Small enough to stay in a core's second-level cache. */
@@ -57,6 +64,7 @@ public final class Slicer {
    *
    * @param stored null if the batch has its records itself
    * @param position records before it are passed over
+   * @param trialEnd records before it were in a tentative slice that had a rejection
    * @param resting the batch as the last slice left it, if there was one
    */
   public record Order(
@@ -65,13 +73,15 @@ public final class Slicer {
       @Nullable StoredRecords stored,
       @Nullable OpenBatch resting,
       long position,
-      long limit) {}
+      long limit,
+      long trialEnd) {}
 
   // What the last cut gave.
   End end = End.BATCH;
   public int count;
   int bytes;
   long lastOffset;
+  boolean isTentative;
   public @Nullable OpenBatch resting;
 
   /** The offset of the record at which a slice of no records ended. */
@@ -85,6 +95,7 @@ public final class Slicer {
   private final FetchBudget budget;
   private final RecordDecoder decoder;
   private final TrialDecoder trial;
+  private final Supplier<Optional<RecordDecoder>> withoutWaivers;
   private final @Nullable ValueProbe probe;
   private final ErrorPolicy errors;
   private final byte[] window = new byte[WINDOW_BYTES];
@@ -118,6 +129,7 @@ public final class Slicer {
     this.errors = errors;
     decoder = decoders.get();
     trial = new TrialDecoder(decoders);
+    withoutWaivers = Suppliers.memoize(() -> Optional.ofNullable(decoders.withoutWaivers()));
     probe = decoders.probe();
   }
 
@@ -136,6 +148,7 @@ public final class Slicer {
     oversizedBytes = 0;
     grantedToFirst = 0;
     resting = null;
+    isTentative = stopsAtErrors() && order.position() >= order.trialEnd();
     OpenBatch open = budget.resume(order.resting());
     try {
       if (open == null) {
@@ -341,7 +354,7 @@ public final class Slicer {
     if (probe != null && !probe.clears(partition, window, 0, found, verdict == Verdict.ACCEPTED)) {
       found.size = 0;
     }
-    if (stopsAtErrors()) {
+    if (needsTrial()) {
       found.size = trial.countReadable(partition, window, found);
     }
     if (found.size > 0) {
@@ -409,12 +422,17 @@ public final class Slicer {
       return true;
     }
     String reason = decoder.reasonToStop(record);
-    if (reason == null && stopsAtErrors()) {
+    if (reason == null && needsTrial()) {
       if (!trial.isReadyFor(record)) {
         return false;
       }
       TrialDecoder.Rejection rejection = trial.rejectionOf(partition, record);
-      reason = rejection == null ? null : cannotBeRead(partition, rejection.reason());
+      RecordDecoder unwaived = rejection == null ? null : withoutWaivers.get().orElse(null);
+      if (unwaived != null && !unwaived.isReadyFor(record)) {
+        return false;
+      }
+      boolean isWaived = unwaived != null && unwaived.reasonToStop(record) != null;
+      reason = rejection == null || isWaived ? null : cannotBeRead(partition, rejection.reason());
     }
     return goesOnUnless(order, reason);
   }
@@ -422,6 +440,10 @@ public final class Slicer {
   /** A replay meets only bad events that the source has passed, though it may not list them all. */
   private boolean stopsAtErrors() {
     return errors.stops() && !positions.isReplay();
+  }
+
+  private boolean needsTrial() {
+    return stopsAtErrors() && !isTentative;
   }
 
   private boolean goesOnUnless(Order order, @Nullable String reason) throws UnreadableLog {

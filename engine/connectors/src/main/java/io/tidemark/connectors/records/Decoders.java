@@ -9,4 +9,12 @@ public interface Decoders extends Supplier<RecordDecoder> {
   default @Nullable ValueProbe probe() {
     return null;
   }
+
+  /**
+   * Returns a decoder that would stop at just the further events which the source's options tell
+   * it to pass, or null if it has no such option.
+   */
+  default @Nullable RecordDecoder withoutWaivers() {
+    return null;
+  }
 }

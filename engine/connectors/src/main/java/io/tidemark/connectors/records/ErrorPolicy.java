@@ -1,5 +1,7 @@
 package io.tidemark.connectors.records;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.source.EventOffset;
 import java.util.Set;
@@ -11,13 +13,25 @@ import java.util.Set;
  * @param named the events that a user has told it to reject
  */
 public record ErrorPolicy(boolean stops, Set<EventOffset> named) {
+  /** With these, a user has chosen to have one kind of event rejected, and not to stop at it. */
+  private static final Map<String, String> WAIVERS =
+      Map.of("on_truncate", "ignore", "on_default_value", "reject", "on_null_array", "reject");
+
+  static Map<String, String> withoutWaivers(Map<String, String> options) {
+    return Maps.filterEntries(options, each -> !each.getValue().equals(WAIVERS.get(each.getKey())));
+  }
+
   static ErrorPolicy of(SourceOptions options) {
-    // Stopping leaves no event out unasked. It is off because one bad event then holds up all
-    // others, and each is decoded twice. Turn it on where every event is money. See
-    // journal/stopping-at-errors.md.
     return new ErrorPolicy(
-        options.choice("on_error", "reject", "stop").equals("stop"),
+        stopsBy(options),
         options.optionalText(EventOffset.OPTION).map(EventOffset::parseAll).orElse(Set.of()));
+  }
+
+  public static boolean stopsBy(SourceOptions options) {
+    // Rejecting keeps the views fresh beside bad events. It is off because each such event is then
+    // missing from all totals. Turn it on where a stale view does more harm than a lost event. See
+    // journal/stopping-at-errors.md.
+    return options.choice("on_error", "stop", "reject").equals("stop");
   }
 
   public boolean names(int partition, long offset) {

@@ -164,6 +164,9 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     }
   }
 
+@Override
+public int size() { return rows.size(); }
+
   @Override
   public void flush(Consumer<Batch> receiver) {
     if (schemas.forgetProblems()) {

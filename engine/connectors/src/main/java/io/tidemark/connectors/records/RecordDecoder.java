@@ -67,6 +67,9 @@ public interface RecordDecoder {
   /** Finishes with the records that were added, before their batch is given up. */
   default void settle(int partition, RawRecord record, SourceReader.Sink sink) {}
 
+  /** Returns how many rows it has, once all records are settled. */
+  int size();
+
   /** Lends out the rows, if there are any, and then forgets them. */
   void flush(Consumer<Batch> receiver);
 
@@ -167,6 +170,9 @@ public interface RecordDecoder {
           (event, reason) ->
               sink.rejected(partition, offsets[event], reason, waiting.copyOf(event)));
     }
+
+@Override
+public int size() { return values.size(); }
 
     @Override
     public void flush(Consumer<Batch> receiver) {

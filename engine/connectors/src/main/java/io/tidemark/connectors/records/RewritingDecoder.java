@@ -160,6 +160,9 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     text.clear();
   }
 
+@Override
+public int size() { return json.size(); }
+
   @Override
   public void flush(Consumer<Batch> receiver) {
     var _ = schemas.forgetProblems();

@@ -22,6 +22,8 @@ public final class RowPositions implements SourceReader.Sink {
   private boolean keepsTimes;
   private int size;
   private boolean isByRow;
+  private boolean isTentative;
+  private boolean hasWithheld;
   private SourceReader.@Nullable Sink sink;
 
   public void begin(SourceReader.Sink target) {
@@ -30,6 +32,17 @@ public final class RowPositions implements SourceReader.Sink {
     size = 0;
     isByRow = false;
     rejected.clear();
+    hasWithheld = false;
+  }
+
+  /** Says whether the next records are tentative, so that no rejection of them is passed on. */
+  public void setTentative(boolean tentative) {
+    isTentative = tentative;
+  }
+
+  /** Returns whether a tentative record has been rejected. */
+  public boolean hasWithheld() {
+    return hasWithheld;
   }
 
   public void add(int partition, long offset, long timeMillis) {
@@ -83,6 +96,10 @@ public final class RowPositions implements SourceReader.Sink {
 
   @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
+    if (isTentative) {
+      hasWithheld = true;
+      return;
+    }
     rejected.add(new SourceReader.Position(partition, offset));
     requireNonNull(sink).rejected(partition, offset, reason, payload);
   }

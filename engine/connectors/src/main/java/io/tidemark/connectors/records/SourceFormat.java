@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -255,7 +256,15 @@ public final class SourceFormat {
             used);
     BitSet all = new BitSet();
     all.set(0, columns.size());
+    Map<String, String> strict = ErrorPolicy.withoutWaivers(source.options());
+    Supplier<Decoders> strictDecoders = Suppliers.memoize(() ->
+        new SourceFormat(source.with(strict, false), new SourceOptions(strict)).decoders(wanted, unfilledNotes(wanted), clock));
     return new Decoders() {
+      @Override
+      public @Nullable RecordDecoder withoutWaivers() {
+        return strict.size() == source.options().size() ? null : strictDecoders.get().get();
+      }
+
       @Override
       public RecordDecoder get() {
         return maker.apply(wanted, parser);

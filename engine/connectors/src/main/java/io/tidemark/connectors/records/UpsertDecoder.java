@@ -394,6 +394,9 @@ final class UpsertDecoder implements RecordDecoder {
         : "the record's key and its value differ in \"" + name + "\"";
   }
 
+@Override
+public int size() { return values.size(); }
+
   @Override
   public void flush(Consumer<Batch> receiver) {
     try {

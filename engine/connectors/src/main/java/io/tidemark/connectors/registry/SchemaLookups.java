@@ -288,7 +288,7 @@ public final class SchemaLookups<S> {
       } else if (!registry.rejectsUnknown()) {
         trouble =
             ("it waits for schema %s, which the registry lacks or hides from this login (error 40403); "
-                    + "the option unknown_schema = 'reject' rejects such events instead")
+                    + "with unknown_schema = 'reject' and on_error = 'reject', the source rejects such events instead")
                 .formatted(id);
       } else if (++denials >= DENIALS_BELIEVED) {
         problem = "is not in the registry";

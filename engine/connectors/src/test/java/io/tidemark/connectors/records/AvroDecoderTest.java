@@ -269,7 +269,7 @@ class AvroDecoderTest {
     List<String> results = new ArrayList<>();
     for (long position = 0; position <= batch.lastOffset(); position += slicer.count) {
       Slicer.Order order =
-          new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE);
+          new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE, 0);
       Received sink = new Received(TYPES);
       slicer.positions.begin(sink);
       slicer.cut(order, 1, Integer.MAX_VALUE);

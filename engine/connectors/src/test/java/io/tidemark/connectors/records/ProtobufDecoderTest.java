@@ -225,7 +225,7 @@ class ProtobufDecoderTest {
     Received sink = new Received(columns.stream().map(Column::type).toList());
     for (long position = 0; position < records.length; position += slicer.count) {
       var order =
-          new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE);
+          new Slicer.Order(partition, batch, null, slicer.resting, position, Long.MAX_VALUE, 0);
       slicer.positions.begin(sink);
       slicer.cut(order, 300, Integer.MAX_VALUE);
       slicer.decode(order, LogHoles.NONE, sink);

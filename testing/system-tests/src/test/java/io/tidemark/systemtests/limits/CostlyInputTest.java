@@ -181,7 +181,7 @@ class CostlyInputTest extends SmallClusterTest {
     small.run(
         """
         CREATE SOURCE reviews (stars int, price numeric(12, 2), tip numeric, note text, pattern text)
-        WITH (connector = 'kafka', topic = 'reviews', brokers = '%s', format = 'json')\
+        WITH (connector = 'kafka', topic = 'reviews', brokers = '%s', format = 'json', on_error = 'reject')\
         """
             .formatted(kafka.address()));
     small.run(

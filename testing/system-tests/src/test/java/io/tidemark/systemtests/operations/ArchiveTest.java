@@ -66,7 +66,7 @@ class ArchiveTest {
             "orders",
             "id bigint, ts timestamptz, k bytea, h jsonb, at timestamptz, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND",
             archiveOf("orders")
-                + ", key_column = 'k', headers_column = 'h', timestamp_column = 'at'"));
+                + ", key_column = 'k', headers_column = 'h', timestamp_column = 'at', on_error = 'reject'"));
     String query =
         "WITH (late_events = 'skip') AS SELECT count(*) AS n, sum(id) AS ids, count(k) AS keys, max(k::text) AS k,"
             + " count(h->>'a') AS a, max(h::text) AS h, min(at) AS first, max(at) AS last FROM orders";
@@ -131,7 +131,7 @@ class ArchiveTest {
   @Test
   void valuesThatWouldCompleteEachOtherStayApart() throws Exception {
     rig.createTopic("halves", 1);
-    run(sql, rig.source("halves", "id bigint", archiveOf("halves")));
+    run(sql, rig.source("halves", "id bigint", archiveOf("halves") + ", on_error = 'reject'"));
     String query = " AS SELECT count(*) || ' ' || sum(id) FROM halves";
     run(sql, "CREATE MATERIALIZED VIEW halves_live" + query);
     try (var producer = rig.producer(Map.of())) {
@@ -412,7 +412,7 @@ class ArchiveTest {
   @Test
   void largeRecordsAreKeptAndThoseOverTheLimitStayRejected() throws Exception {
     rig.kafka.createTopic("large", 1, Map.of("max.message.bytes", "40000000"));
-    run(sql, rig.source("large", "text text", archiveOf("large")));
+    run(sql, rig.source("large", "text text", archiveOf("large") + ", on_error = 'reject'"));
     try (var producer = rig.producer(Map.of("max.request.size", 40_000_000))) {
       for (int length : new int[] {1, 15_000_000, 17_000_000, 200_000, 2}) {
         var _ =

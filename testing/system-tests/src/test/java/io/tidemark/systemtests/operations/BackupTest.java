@@ -160,7 +160,7 @@ class BackupTest {
         sql,
         """
         CREATE SOURCE sales (item BIGINT, buyer TEXT, price NUMERIC(8, 2))
-          WITH (connector = 'kafka', brokers = '%s', topic = 'sales', format = 'json');
+          WITH (connector = 'kafka', brokers = '%s', topic = 'sales', format = 'json', on_error = 'reject');
         CREATE TABLE kinds (digit BIGINT PRIMARY KEY, kind TEXT);
         CREATE MATERIALIZED VIEW by_item AS
           SELECT item, count(*) AS sales, count(DISTINCT buyer) AS buyers, sum(price) AS revenue FROM sales GROUP BY item;

@@ -419,7 +419,7 @@ class ConsoleTest {
       broker.createTopic("garbled", 1);
       producer.send(new ProducerRecord<>("garbled", "not JSON")).get();
       administer(
-          "CREATE SOURCE garbled (n BIGINT) WITH (connector = 'kafka', brokers = '%s', topic = 'garbled', format = 'json')"
+          "CREATE SOURCE garbled (n BIGINT) WITH (connector = 'kafka', brokers = '%s', topic = 'garbled', format = 'json', on_error = 'reject')"
               .formatted(broker.address()),
           "CREATE MATERIALIZED VIEW garbled_sum AS SELECT n, sum(n) FROM garbled GROUP BY n");
       open("reader", "pässword");

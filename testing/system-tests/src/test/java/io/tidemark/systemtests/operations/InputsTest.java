@@ -126,7 +126,7 @@ class InputsTest {
     create(
         "sales",
         "id BIGINT, place BIGINT, price NUMERIC(12, 2), at TIMESTAMPTZ, day DATE, kind TEXT, tags TEXT, note TEXT",
-        avro() + ", offset_column = 'place', unknown_schema = 'reject'");
+        avro() + ", offset_column = 'place', unknown_schema = 'reject', on_error = 'reject'");
     byte[] sale =
         registry.encode(
             SALE,
@@ -189,7 +189,7 @@ class InputsTest {
     create(
         "clicks",
         "k INT, n INT, p INT, o BIGINT",
-        "brokers = '%s', format = 'json', key_column = 'k', partition_column = 'p', offset_column = 'o'"
+        "brokers = '%s', format = 'json', key_column = 'k', partition_column = 'p', offset_column = 'o', on_error = 'reject'"
             .formatted(kafka.address()));
     for (int n = 0; n < 3000; n++) {
       String value = n % 7 == 0 ? "{" : "{\"n\": %d, \"o\": \"ignored\"}".formatted(n);

@@ -264,7 +264,7 @@ class RegistryTroubleTest {
         sql,
         """
         CREATE SOURCE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', brokers = '%3$s',
-          format = 'avro', registry = 'http://localhost:%4$d')
+          format = 'avro', registry = 'http://localhost:%4$d', on_error = 'reject')
         """
             .formatted(name, columns, kafka.address(), registry.getAddress().getPort()));
     run(sql, "CREATE MATERIALIZED VIEW all_%1$s AS SELECT * FROM %1$s".formatted(name));

@@ -165,7 +165,7 @@ class KafkaLimitsTest {
       send(producer, "large", 0, event("x".repeat(20_000_000)), 1);
       send(producer, "large", 0, event("x".repeat(15_000_000)), 3);
     }
-    assertThat(total("large", site.kafka.address())).isEqualTo("1003|945000000");
+    assertThat(total("large", site.kafka.address(), ", on_error = 'reject'")).isEqualTo("1003|945000000");
     assertThat(site.query("SELECT event_offset, reason FROM tidemark.rejected_events"))
         .startsWith("1000|")
         .endsWith("the limit is 16 MiB");
@@ -240,7 +240,11 @@ class KafkaLimitsTest {
 
   /** Creates a view over the whole topic, and returns its count of events and of characters. */
   private static String total(String name, String brokers) throws Exception {
-    site.createSource(name, COLUMNS, brokers, "");
+    return total(name, brokers, "");
+  }
+
+  private static String total(String name, String brokers, String options) throws Exception {
+    site.createSource(name, COLUMNS, brokers, options);
     filling = false;
     site.run(
         "CREATE MATERIALIZED VIEW %s_total AS SELECT sum(n) AS n, sum(length(pad)) AS size FROM %s"

@@ -105,6 +105,26 @@ class StopAtErrorsTest {
   }
 
   @Test
+  void byDefaultABadValueThatNoViewReadsLosesNoUpsert() throws Exception {
+    rig.kafka.createTopic("stock", 2);
+    rig.createSource("stock", "id int PRIMARY KEY, n int, weight int, place bigint", rig.kafka.address(), ", envelope = 'upsert', offset_column = 'place'");
+    rig.run("CREATE MATERIALIZED VIEW stock_sum AS SELECT count(*), sum(n) FROM stock");
+    rig.run("ALTER SOURCE stock PAUSE");
+    try (var producer = rig.producer(Map.of("batch.size", 500))) {
+      for (int id = 0; id < 4000; id++) {
+        String value = "{\"n\": 2, \"weight\": %d}".formatted(id == 3001 ? 5_000_000_000L : 1);
+        var _ = producer.send(new ProducerRecord<>("stock", id % 2, "" + id, value));
+      }
+    }
+    rig.run("ALTER SOURCE stock RESUME");
+    assertThat(awaitStop("stock")).isEqualTo("1:1500");
+    rig.run("ALTER SOURCE stock ALTER COLUMN weight TYPE bigint");
+    rig.run("ALTER SOURCE stock RESUME");
+    rig.await("SELECT * FROM stock_sum", "4000|8000");
+    rig.await("SELECT count(*) FROM stock WHERE place <> id / 2", "0");
+  }
+
+  @Test
   void aBackfillPassesMoreRejectionsThanTheSourceCanName() throws Exception {
     create("mixed", 1, "reject");
     for (int i = 0; i < 400; i++) {

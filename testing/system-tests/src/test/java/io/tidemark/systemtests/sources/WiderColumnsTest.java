@@ -203,6 +203,7 @@ class WiderColumnsTest {
   @Test
   void anEventThatWasTooLargeStaysRejectedAndASinkRepeatsNothing() throws Exception {
     createSource(false);
+    rig.run("ALTER SOURCE s SET (on_error = 'reject')");
     String query = "SELECT k, sum(q)::bigint FROM $ GROUP BY k";
     define("v", query);
     try (SinkTopic out = new SinkTopic(rig.kafka, "out", Map.of())) {

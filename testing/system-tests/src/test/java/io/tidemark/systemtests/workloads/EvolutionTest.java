@@ -174,7 +174,7 @@ class EvolutionTest {
 
   @Test
   void anErrorNamesItsEventAndTheViewCanThenSkipIt() throws Exception {
-    source("shares", "k int, part int", "");
+    source("shares", "k int, part int", ", on_error = 'reject'");
     String view = "CREATE OR REPLACE MATERIALIZED VIEW %s %s AS %s";
     Map<String, String> queries =
         Map.of(
@@ -251,7 +251,7 @@ class EvolutionTest {
 
   @Test
   void anUpsertSourceGainsAColumnAndEveryKindOfRelationAnotherName() throws Exception {
-    source("prices", "sku text PRIMARY KEY, amount int", ", envelope = 'upsert'");
+    source("prices", "sku text PRIMARY KEY, amount int", ", envelope = 'upsert', on_error = 'reject'");
     send("prices", "x", "{\"amount\": 1}");
     send("prices", "bad", "{\"amount\": \"none\"}");
     long last = send("prices", "y", "{\"amount\": 2}");

@@ -229,8 +229,8 @@ class RetentionTest {
       var _ = producer.send(new ProducerRecord<>("weights", "{\"grams\": 2.5}"));
     }
     producer.flush();
-    run(source("dropped", "weights", "grams int", ""));
-    run(source("kept", "weights", "grams int", ""));
+    run(source("dropped", "weights", "grams int", ", on_error = 'reject'"));
+    run(source("kept", "weights", "grams int", ", on_error = 'reject'"));
     run("CREATE MATERIALIZED VIEW weighed AS TABLE dropped UNION ALL TABLE kept");
     String counts =
         "SELECT source || count(DISTINCT event_offset) FROM tidemark.rejected_events WHERE payload LIKE '%grams%' GROUP BY source ORDER BY 1";
@@ -292,7 +292,7 @@ class RetentionTest {
   @Test
   void anAddedColumnDropsNoEventOfAViewThatStartedAmongScatteredRejections() throws Exception {
     kafka.createTopic("scattered", 1);
-    run(source("scattered", "scattered", "amount int", ""));
+    run(source("scattered", "scattered", "amount int", ", on_error = 'reject'"));
     run("CREATE MATERIALIZED VIEW scattered_all AS SELECT count(*) FROM scattered");
     send("scattered", "k", "malformed");
     send("scattered", "k", "{\"amount\": 1000, \"channel\": \"web\", \"shop\": 3}");

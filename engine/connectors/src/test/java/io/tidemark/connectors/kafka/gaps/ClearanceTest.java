@@ -41,7 +41,7 @@ class ClearanceTest implements SourceReader.Sink {
   void open() throws IOException {
     var broker = closeLater(new LoopbackBroker(surroundings.clock(), _ -> new byte[0]));
     var front = closeLater(new BrokerFront(broker.address()));
-    KafkaSource source = UnusualBrokersTest.source(front, "");
+    KafkaSource source = UnusualBrokersTest.source(front, " on_error=reject");
     String identity = ScriptedLog.identityOf(source, surroundings);
     front.change =
         (request, answer) -> {

@@ -86,7 +86,7 @@ class SeenDeletesTest implements SourceReader.Sink {
     try (var surroundings = new RealSurroundings();
         var broker = new LoopbackBroker(surroundings.clock(), _ -> new byte[0]);
         var front = new BrokerFront(broker.address())) {
-      KafkaSource source = UnusualBrokersTest.source(front, "");
+      KafkaSource source = UnusualBrokersTest.source(front, " on_error=reject");
       String identity = ScriptedLog.identityOf(source, surroundings);
       AtomicBoolean surveyed = new AtomicBoolean();
       front.change =
