@@ -393,7 +393,15 @@ class KafkaRulesTest {
     int events = 20_000;
     int bad = seed == 1 ? 0 : random.nextInt(events);
     TestTopic topic = create("stopping" + seed, partitions, Map.of());
-    var producer = topic.producer(Map.of("compression.type", seed % 2 == 0 ? "lz4" : "none", "batch.size", seed > 3 ? 500_000 : 700, "linger.ms", 999));
+    var producer =
+        topic.producer(
+            Map.of(
+                "compression.type",
+                seed % 2 == 0 ? "lz4" : "none",
+                "batch.size",
+                seed > 3 ? 500_000 : 700,
+                "linger.ms",
+                999));
     for (int n = 0; n < partitions * events; n++) {
       String value = n == partitions * bad ? "{\"n\": \"none\"}" : TestTopic.event(n);
       var _ = producer.send(new ProducerRecord<>(topic.name, n % partitions, null, value));
@@ -405,7 +413,11 @@ class KafkaRulesTest {
     assertThat(topic.reader.position(0)).isEqualTo(bad);
     assertThat(topic.received.rejections).isEmpty();
     assertThat(topic.numbers().stream().sorted().toList())
-        .isEqualTo(IntStream.range(0, partitions * events).filter(n -> n / partitions < topic.reader.position(n % partitions)).boxed().toList());
+        .isEqualTo(
+            IntStream.range(0, partitions * events)
+                .filter(n -> n / partitions < topic.reader.position(n % partitions))
+                .boxed()
+                .toList());
   }
 
   @Test

@@ -2,12 +2,13 @@ package io.tidemark.connectors.files;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
 import io.tidemark.connectors.parquet.ParquetInput;
-import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.LongVector;
 import java.util.BitSet;
 import java.util.concurrent.Semaphore;
@@ -17,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what a source must know of a file before it lists it. Its calls block, and throw an
- * {@link io.tidemark.runtime.ObjectStoreFailure} that names the file. Safe from any thread.
+ * {@link ObjectStoreFailure} that names the file. Safe from any thread.
  */
 final class FileInspector {
   /** Decoding takes a core for each file, from the node of the leading coordinator. */
   private static final int MOST_PROOFS = 2;
 
-  private final RowShape shape;
+  private final FilesSource source;
   private final FileFolder folder;
   private final ReadingRoom room;
   private final @Nullable Watermark watermark;
@@ -37,12 +38,11 @@ final class FileInspector {
    */
   record Finding(FoundFile file, long[] groupMicros, boolean isProven) {}
 
-  FileInspector(
-      RowShape shape, @Nullable Watermark watermark, FileFolder folder, ReadingRoom room) {
-    this.shape = shape;
+  FileInspector(FilesSource source, FileFolder folder, ReadingRoom room) {
+    this.source = source;
     this.folder = folder;
     this.room = room;
-    this.watermark = watermark;
+    this.watermark = Watermark.of(source.source());
   }
 
   /**
@@ -52,12 +52,13 @@ final class FileInspector {
    */
   Finding inspect(ObjectStore.Version object, boolean proves, BooleanSupplier isOver) {
     ParquetInput input = room.patiently(memory -> folder.open(object, memory));
-    FileColumns columns = new FileColumns(input, shape);
+    FileColumns columns = new FileColumns(input, source.shape());
     int[] rows = input.groupRows();
     long[] micros = new long[rows.length];
-    for (int group = 0; group < rows.length && !isOver.getAsBoolean(); group++) {
+    long firstRow = 0;
+    for (int group = 0; group < rows.length && !isOver.getAsBoolean(); firstRow += rows[group++]) {
       if (proves) {
-        prove(columns, group);
+        prove(object.name(), columns, group, firstRow);
       }
       if (watermark != null && rows[group] > 0) {
         micros[group] = beginningOf(columns, group, watermark.column());
@@ -66,16 +67,21 @@ final class FileInspector {
     return new Finding(FoundFile.of(input, columns), micros, proves);
   }
 
-  private void prove(FileColumns columns, int group) {
+  private void prove(String name, FileColumns columns, int group, long firstRow) {
     BitSet all = new BitSet();
-    all.set(0, shape.columns().size());
+    all.set(0, source.shape().columns().size());
     proofs.acquireUninterruptibly();
     try {
       var _ =
           room.patiently(memory -> {
             GroupRows rows = GroupRows.open(columns, group, 0, all, false, memory);
-            while (rows.hasNext()) {
-              var _ = rows.next();
+            for (long row = firstRow; rows.hasNext(); ) {
+              DecodedRows slice = rows.next();
+              String refusal = source.whyRefused(name, row, slice);
+              if (refusal != null) {
+                throw ObjectStoreFailure.unreadable(refusal);
+              }
+              row += slice.size();
             }
             return rows;
           });

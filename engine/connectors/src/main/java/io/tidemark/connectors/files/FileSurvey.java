@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceType;
-import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
@@ -58,9 +57,7 @@ final class FileSurvey {
   FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
     this.source = source;
     folder = source.folderIn(surroundings);
-    inspector =
-        new FileInspector(
-            source.shape(), Watermark.of(source.source()), folder, ReadingRoom.of(surroundings));
+    inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
     pool = surroundings.pool();
   }
 

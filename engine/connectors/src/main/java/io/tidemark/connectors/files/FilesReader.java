@@ -228,6 +228,14 @@ final class FilesReader implements SourceReader {
       }
       return null;
     }
+    // A file that was listed before any view read the source has had no proof.
+    long firstRow =
+        load.piece.firstRow() + partition.position - load.piece.from() - partition.taken;
+    String refusal = sink.isReplay() ? null : source.whyRefused(load.file.name(), firstRow, slice);
+    if (refusal != null) {
+      noteFailure(partition, load, new ObjectStoreFailure(refusal, false), sink);
+      return null;
+    }
     long count =
         Math.min(
             Math.min(slice.size() - partition.taken, leftIn(partition)),

@@ -7,7 +7,9 @@ import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampUnits;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.RowShape;
+import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.ColumnDefault;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source that reads each Parquet file under a URL once.
@@ -31,6 +34,7 @@ import java.util.stream.IntStream;
  * @param skipped the files that a user has told it to pass over
  * @param expired those whose rows, as a user has said, go into no other file when they leave
  * @param distinct those that, as a user has said, repeat no other file
+ * @param refusesMisfits whether a row that does not fit bars its file, and is not rejected
  */
 public record FilesSource(
     Relation.Source source,
@@ -39,6 +43,7 @@ public record FilesSource(
     FileNames skipped,
     FileNames expired,
     FileNames distinct,
+    boolean refusesMisfits,
     RowShape shape)
     implements SourceType {
   private static final int USUAL_PARTITIONS = 64;
@@ -73,6 +78,7 @@ public record FilesSource(
         FileNames.of(options, "skip_files", place),
         FileNames.of(options, "expired_files", place),
         FileNames.of(options, "distinct_files", place),
+        ErrorPolicy.stopsBy(options),
         new RowShape(
             source.columns(),
             defaults,
@@ -109,6 +115,19 @@ public record FilesSource(
 
   FileFolder folderIn(Surroundings surroundings) {
     return new FileFolder(place, surroundings.objectStore(place.store()));
+  }
+
+  /** Returns why a file is barred for some of its rows, which begin at a number, or else null. */
+  @Nullable String whyRefused(String file, long firstRow, DecodedRows rows) {
+    var first = refusesMisfits ? rows.misfits().firstEntry() : null;
+    return first == null
+        ? null
+        : ("%s has a value that does not fit, in row %d: %s; correct the file, widen the column, name the file in"
+                + " the option skip_files, or set on_error = 'reject' to go on without such rows")
+            .formatted(
+                place.urlOf(file),
+                firstRow + first.getKey() + 1,
+                first.getValue().getFirst().reason());
   }
 
   /** Returns whether a column came by ADD COLUMN. */

@@ -415,7 +415,9 @@ public final class JsonDecoder {
     }
   }
 
-  public int size() { return rows; }
+  public int size() {
+    return rows;
+  }
 
   /** Lends out the rows, if there are any, and then forgets them. */
   public void flush(Consumer<Batch> receiver) {

@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.types.Vector;
-import io.tidemark.types.Batch;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -20,7 +18,9 @@ import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
+import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll take
- * turns to cut slices from them. Only the cutting is serial within a partition, and the decoding of a
- * source that stops at bad events, so one partition can keep several lanes busy.
+ * turns to cut slices from them. Only the cutting is serial within a partition, and the decoding of
+ * a source that stops at bad events, so one partition can keep several lanes busy.
  */
 final class KafkaReader implements TopicReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
@@ -190,11 +190,13 @@ final class KafkaReader implements TopicReader {
       rows = slicer.decoder().size();
     }
     int passed = rows;
-    slicer.decoder().flush(all -> {
-      if (passed > 0) {
-        slicer.positions.events(widths.cutSpaces().apply(cutTo(passed, all)));
-      }
-    });
+    slicer
+        .decoder()
+        .flush(all -> {
+          if (passed > 0) {
+            slicer.positions.events(widths.cutSpaces().apply(cutTo(passed, all)));
+          }
+        });
     return count;
   }
 

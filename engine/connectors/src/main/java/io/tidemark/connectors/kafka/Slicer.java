@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -25,6 +23,8 @@ import io.tidemark.plan.source.RejectedOffsets.Verdict;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;

@@ -243,7 +243,9 @@ public final class MessageRows {
     text.clear();
   }
 
-  public int size() { return rows; }
+  public int size() {
+    return rows;
+  }
 
   /** Lends out the rows, if there are any, and then forgets them. */
   public void flush(Consumer<Batch> receiver) {

@@ -11,8 +11,8 @@ public interface Decoders extends Supplier<RecordDecoder> {
   }
 
   /**
-   * Returns a decoder that would stop at just the further events which the source's options tell
-   * it to pass, or null if it has no such option.
+   * Returns a decoder that would stop at just the further events which the source's options tell it
+   * to pass, or null if it has no such option.
    */
   default @Nullable RecordDecoder withoutWaivers() {
     return null;

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.records;
 
 import com.google.common.collect.Maps;
-import java.util.Map;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.source.EventOffset;
+import java.util.Map;
 import java.util.Set;
 
 /**

@@ -164,8 +164,10 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     }
   }
 
-@Override
-public int size() { return rows.size(); }
+  @Override
+  public int size() {
+    return rows.size();
+  }
 
   @Override
   public void flush(Consumer<Batch> receiver) {

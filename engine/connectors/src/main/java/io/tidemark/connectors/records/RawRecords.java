@@ -16,8 +16,10 @@ public interface RawRecords {
         RawRecords.this.add(partition, record);
       }
 
-@Override
-public int size() { return 0; }
+      @Override
+      public int size() {
+        return 0;
+      }
 
       @Override
       public void flush(Consumer<Batch> receiver) {}

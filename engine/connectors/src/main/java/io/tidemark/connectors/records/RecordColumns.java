@@ -215,8 +215,10 @@ final class RecordColumns implements RecordDecoder {
     fields.settle(partition, record, new Noting(sink));
   }
 
-@Override
-public int size() { return fields.size(); }
+  @Override
+  public int size() {
+    return fields.size();
+  }
 
   @Override
   public void flush(Consumer<Batch> receiver) {

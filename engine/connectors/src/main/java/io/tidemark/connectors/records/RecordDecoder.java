@@ -171,8 +171,10 @@ public interface RecordDecoder {
               sink.rejected(partition, offsets[event], reason, waiting.copyOf(event)));
     }
 
-@Override
-public int size() { return values.size(); }
+    @Override
+    public int size() {
+      return values.size();
+    }
 
     @Override
     public void flush(Consumer<Batch> receiver) {

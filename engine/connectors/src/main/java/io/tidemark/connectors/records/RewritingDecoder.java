@@ -160,8 +160,10 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     text.clear();
   }
 
-@Override
-public int size() { return json.size(); }
+  @Override
+  public int size() {
+    return json.size();
+  }
 
   @Override
   public void flush(Consumer<Batch> receiver) {

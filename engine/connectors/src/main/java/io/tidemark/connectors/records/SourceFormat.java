@@ -1,8 +1,8 @@
 package io.tidemark.connectors.records;
 
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
@@ -257,8 +257,10 @@ public final class SourceFormat {
     BitSet all = new BitSet();
     all.set(0, columns.size());
     Map<String, String> strict = ErrorPolicy.withoutWaivers(source.options());
-    Supplier<Decoders> strictDecoders = Suppliers.memoize(() ->
-        new SourceFormat(source.with(strict, false), new SourceOptions(strict)).decoders(wanted, unfilledNotes(wanted), clock));
+    Supplier<Decoders> strictDecoders =
+        Suppliers.memoize(() ->
+            new SourceFormat(source.with(strict, false), new SourceOptions(strict))
+                .decoders(wanted, unfilledNotes(wanted), clock));
     return new Decoders() {
       @Override
       public @Nullable RecordDecoder withoutWaivers() {

@@ -394,8 +394,10 @@ final class UpsertDecoder implements RecordDecoder {
         : "the record's key and its value differ in \"" + name + "\"";
   }
 
-@Override
-public int size() { return values.size(); }
+  @Override
+  public int size() {
+    return values.size();
+  }
 
   @Override
   public void flush(Consumer<Batch> receiver) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parquet files in folders, as sources and with COPY, on one node. */
@@ -137,7 +138,7 @@ class FilesTest {
   }
 
   @Test
-  void aValueThatDoesNotFitRejectsItsRowForAllViews() throws Exception {
+  void aValueThatDoesNotFitBarsTheFirstViewUntilItsRowIsRejectedForAll() throws Exception {
     Path folder = dir.resolve("misfits");
     write(
         folder.resolve("0.parquet"),
@@ -145,6 +146,12 @@ class FilesTest {
             + " if(range = 8, 'x', '1') AS extra FROM range(6000)",
         "");
     run(sql, source("misfits", "id bigint, n int, t text", folder));
+    assertFails(
+        sql,
+        totals("first_totals", "misfits"),
+        "55000",
+        "0.parquet has a value that does not fit, in row 8");
+    run(sql, "ALTER SOURCE misfits SET (on_error = 'reject')");
     run(sql, totals("first_totals", "misfits"));
     run(sql, "ALTER SOURCE misfits ADD COLUMN extra int DEFAULT 100");
     run(sql, "ALTER SOURCE misfits ALTER COLUMN n TYPE bigint");
@@ -170,6 +177,55 @@ class FilesTest {
         "22003",
         "0.parquet, row 5001");
     assertThat(run(sql, "SELECT count(*) FROM narrow")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          corrected; true ;                                      ; 30000
+          widened  ; true ; ALTER COLUMN n TYPE bigint           ; 30000
+          skipped  ; true ; SET (skip_files = 'bad.parquet')     ; 100
+          rejected ; true ; SET (on_error = 'reject')            ; 29999
+          corrected; false;                                      ; 30000
+          widened  ; false; ALTER COLUMN n TYPE bigint           ; 30000
+          skipped  ; false; SET (skip_files = 'bad.parquet')     ; 100
+          """)
+  void aFileWithAValueThatDoesNotFitIsRefusedAndEachAdvisedWayGoesOn(
+      String way, boolean isLive, String change, int rows) throws Exception {
+    String name = way + "_" + isLive;
+    Path folder = dir.resolve(name);
+    String query = "SELECT range AS id, if(range = 29999, %d, 1) AS n FROM range(100, 30000)";
+    write(folder.resolve("good.parquet"), "SELECT range AS id, 1 AS n FROM range(100)", "");
+    run(sql, source(name, "id bigint, n int", folder));
+    String view = totals(name + "_totals", name);
+    String refusal = "bad.parquet has a value that does not fit, in row 29900";
+    if (isLive) {
+      run(sql, view);
+    }
+    write(folder.resolve("bad.parquet"), query.formatted(3_000_000_000L), ", ROW_GROUP_SIZE 4096");
+    if (isLive) {
+      await(
+          sql,
+          "SELECT error LIKE '%%%s%%' FROM tidemark.sources WHERE name = '%s'"
+              .formatted(refusal, name),
+          "t");
+      assertThat(run(sql, "TABLE %s_totals".formatted(name))).isEqualTo(totalsOf(100));
+    } else {
+      assertFails(sql, view, "55000", refusal);
+    }
+
+    if (change == null) {
+      write(folder.resolve("bad.parquet"), query.formatted(1), "");
+    } else {
+      run(sql, "ALTER SOURCE %s %s".formatted(name, change));
+    }
+    if (!isLive) {
+      run(sql, view);
+    }
+    await(sql, "TABLE %s_totals".formatted(name), totalsOf(rows));
   }
 
   @Test

@@ -165,7 +165,8 @@ class KafkaLimitsTest {
       send(producer, "large", 0, event("x".repeat(20_000_000)), 1);
       send(producer, "large", 0, event("x".repeat(15_000_000)), 3);
     }
-    assertThat(total("large", site.kafka.address(), ", on_error = 'reject'")).isEqualTo("1003|945000000");
+    assertThat(total("large", site.kafka.address(), ", on_error = 'reject'"))
+        .isEqualTo("1003|945000000");
     assertThat(site.query("SELECT event_offset, reason FROM tidemark.rejected_events"))
         .startsWith("1000|")
         .endsWith("the limit is 16 MiB");

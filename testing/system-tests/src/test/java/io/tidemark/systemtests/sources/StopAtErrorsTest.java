@@ -107,7 +107,11 @@ class StopAtErrorsTest {
   @Test
   void byDefaultABadValueThatNoViewReadsLosesNoUpsert() throws Exception {
     rig.kafka.createTopic("stock", 2);
-    rig.createSource("stock", "id int PRIMARY KEY, n int, weight int, place bigint", rig.kafka.address(), ", envelope = 'upsert', offset_column = 'place'");
+    rig.createSource(
+        "stock",
+        "id int PRIMARY KEY, n int, weight int, place bigint",
+        rig.kafka.address(),
+        ", envelope = 'upsert', offset_column = 'place'");
     rig.run("CREATE MATERIALIZED VIEW stock_sum AS SELECT count(*), sum(n) FROM stock");
     rig.run("ALTER SOURCE stock PAUSE");
     try (var producer = rig.producer(Map.of("batch.size", 500))) {

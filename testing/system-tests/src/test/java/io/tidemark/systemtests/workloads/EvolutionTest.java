@@ -251,7 +251,8 @@ class EvolutionTest {
 
   @Test
   void anUpsertSourceGainsAColumnAndEveryKindOfRelationAnotherName() throws Exception {
-    source("prices", "sku text PRIMARY KEY, amount int", ", envelope = 'upsert', on_error = 'reject'");
+    source(
+        "prices", "sku text PRIMARY KEY, amount int", ", envelope = 'upsert', on_error = 'reject'");
     send("prices", "x", "{\"amount\": 1}");
     send("prices", "bad", "{\"amount\": \"none\"}");
     long last = send("prices", "y", "{\"amount\": 2}");

@@ -51,10 +51,19 @@ class PipelinesTest {
   @Test
   void anUpsertSourceNeedsNoHistoryAndAnyOtherSaysThatItIsGone() throws Exception {
     kafka.createTopic("prices", 1);
-    run(source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert', on_error = 'reject'"));
-    run(source("prices", "price int", ", on_error = 'reject'").replace("SOURCE prices", "SOURCE price_log"));
     run(
-        source("prices", "sku text PRIMARY KEY, price int", ", envelope = 'upsert', on_error = 'reject'")
+        source(
+            "prices",
+            "sku text PRIMARY KEY, price int",
+            ", envelope = 'upsert', on_error = 'reject'"));
+    run(
+        source("prices", "price int", ", on_error = 'reject'")
+            .replace("SOURCE prices", "SOURCE price_log"));
+    run(
+        source(
+                "prices",
+                "sku text PRIMARY KEY, price int",
+                ", envelope = 'upsert', on_error = 'reject'")
             .replace("SOURCE prices", "SOURCE unread"));
     run("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM price_log");
     send("prices", "a", "{\"price\": 1}");
