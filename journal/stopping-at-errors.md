@@ -8,7 +8,7 @@ other lanes can cut the next ones meanwhile. By the time a rejection is known, l
 
 ## Options
 
-Only the last was built.
+Only the last was built at first. It now runs only [where a slice has had a rejection](#decoding-once).
 
 | Option | For | Against |
 | --- | --- | --- |
@@ -31,3 +31,15 @@ For [an order of eight fields](protobuf.md#decoding), one run with the option to
   one offset, so it passed, and the source stopped again.
 - **A failure counts only if the source is still as its epoch knew it.** Open epochs go on reporting a stop, and undid a quick `RESUME`.
 - **Views can be built while the source waits.** Otherwise a widening that needs history could never remove the cause.
+
+## Decoding once
+
+Stopping [became the default](bugs/N17-bad-value-drops-the-sale.md), so the trial of every record had to go.
+
+| Option | Verdict |
+| --- | --- |
+| **Decode a slice before its partition moves, and throw the whole slice away if it has a rejection** | Chosen. No decoder undoes anything: the poll's batch is cut short before that slice, and the decoder is dropped. The slice is then cut once more with the old trial, which stops at the exact offset. |
+| Decode side by side as before, and have each lane wait for the earlier slices' verdicts before it hands rows on | Not built. It keeps one partition parallel, but a poll mixes the slices of several partitions, so rows would have to go from its middle, and fetched batches would have to be kept or fetched again. |
+| Hand each slice on by itself | Not built. Producers' small batches would give the operators small batches too. |
+
+The price is that one partition is decoded by one core at a time. What follows the decoding still runs on all lanes.
