@@ -43,9 +43,7 @@ public final class PostgresServer implements AutoCloseable {
   public static PostgresServer start(String options) throws IOException {
     PostgresServer server =
         new PostgresServer(Files.createTempDirectory("tidemark-postgres-"), options);
-    if (ROOT) {
-      Commands.run("chown", UNPRIVILEGED_USER, server.dir.toString()).checkedOutput();
-    }
+    server.own();
     server.run(
         "initdb",
         "--username=postgres",
@@ -53,9 +51,28 @@ public final class PostgresServer implements AutoCloseable {
         "--encoding=UTF8",
         "--locale=C",
         "--no-sync");
-    Runtime.getRuntime().addShutdownHook(server.stopAtExit);
-    server.startAgain();
-    return server;
+    return server.begin();
+  }
+
+  /** Starts a server on a copy of a stopped one's folder. */
+  public static PostgresServer startFrom(Path folder, String options) throws IOException {
+    PostgresServer server =
+        new PostgresServer(Files.createTempDirectory("tidemark-postgres-"), options);
+    Commands.run("cp", "-R", folder + "/.", server.dir.toString()).checkedOutput();
+    server.own();
+    return server.begin();
+  }
+
+  private void own() {
+    if (ROOT) {
+      Commands.run("chown", "-R", UNPRIVILEGED_USER, dir.toString()).checkedOutput();
+    }
+  }
+
+  private PostgresServer begin() {
+    Runtime.getRuntime().addShutdownHook(stopAtExit);
+    startAgain();
+    return this;
   }
 
   /** Stops it in one of pg_ctl's modes, and keeps its folder. */
