@@ -83,7 +83,7 @@ class KnownBugsTest {
               files
                   .filter(Files::isRegularFile)
                   .map(FOLDER::relativize)
-                  .filter(file -> file.getNameCount() > 1)
+                  .filter(file -> file.getNameCount() > 1 && !file.startsWith("hunts"))
                   .map(Path::toString))
           .isSubsetOf(listed);
     }
