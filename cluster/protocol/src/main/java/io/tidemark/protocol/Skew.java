@@ -32,7 +32,39 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
   public enum Cause {
     BACKLOG,
     UNREACHABLE,
-    STOPPED
+    STOPPED,
+    PAUSED;
+
+    /** Returns whether the source stays behind until somebody acts. */
+    public boolean needsStatement() {
+      return this == STOPPED || this == PAUSED;
+    }
+
+    private boolean isAwaitedAfter(long micros) {
+      Duration patience = this == BACKLOG ? PATIENCE : PATIENCE_IF_UNREACHABLE;
+      return !needsStatement() && micros / 1000 < patience.toMillis();
+    }
+
+    /** Returns the status of a relation whose source has been behind another for some time. */
+    public Skewed statusOf(
+        RelationId relation, RelationId source, RelationId other, Catalog catalog, long micros) {
+      String trouble =
+          switch (this) {
+            case BACKLOG -> "has a backlog";
+            case UNREACHABLE -> "is unreachable";
+            case STOPPED -> "has stopped";
+            case PAUSED -> "is paused";
+          };
+      String message =
+          "source \"%s\" %s, and is behind source \"%s\""
+              .formatted(catalog.get(source).name(), trouble, catalog.get(other).name());
+      if (needsStatement()) {
+        return new Skewed.SourceStopped(relation, message);
+      }
+      return isAwaitedAfter(micros)
+          ? new Skewed.Aligning(relation, message)
+          : new Skewed.Unaligned(relation, message);
+    }
   }
 
   /**
@@ -79,41 +111,30 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
   }
 
   /**
-   * Returns those ahead that a view ties this source to. A pause is exempt, as it was asked for.
+   * Returns an epoch as builds see it. They do not wait for a paused source, although their views
+   * may then be refused.
    */
+  public static CommittedEpoch excusingPauses(CommittedEpoch epoch, Catalog catalog) {
+    return epoch.withSkews(
+        epoch.knownSkews().stream()
+            .filter(
+                skew -> !(catalog.get(skew.source) instanceof Relation.Source own && own.paused()))
+            .toList());
+  }
+
+  /** Returns those ahead that a view ties this source to. */
   public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
-    return Ties.in(view.id(), source, catalog).stream()
-        .filter(ahead::containsKey)
-        .filter(_ -> !(catalog.get(source) instanceof Relation.Source own && own.paused()));
+    return Ties.in(view.id(), source, catalog).stream().filter(ahead::containsKey);
   }
 
   /** Returns whether reads wait for the end of any part of it. */
   public boolean isAwaitedAt(long timeMicros) {
-    return ahead.keySet().stream().anyMatch(other -> isAwaitedAt(timeMicros, other));
-  }
-
-  private boolean isAwaitedAt(long timeMicros, RelationId other) {
-    Duration patience = cause == Cause.BACKLOG ? PATIENCE : PATIENCE_IF_UNREACHABLE;
-    return cause != Cause.STOPPED
-        && (timeMicros - ahead.getOrDefault(other, timeMicros)) / 1000 < patience.toMillis();
+    return ahead.values().stream().anyMatch(since -> cause.isAwaitedAfter(timeMicros - since));
   }
 
   private RelationStatus errorIn(
       Relation.View view, RelationId other, Catalog catalog, long timeMicros) {
-    String trouble =
-        switch (cause) {
-          case BACKLOG -> "has a backlog";
-          case UNREACHABLE -> "is unreachable";
-          case STOPPED -> "has stopped";
-        };
-    String message =
-        "source \"%s\" %s, and is behind source \"%s\""
-            .formatted(catalog.get(source).name(), trouble, catalog.get(other).name());
-    if (cause == Cause.STOPPED) {
-      return new Skewed.SourceStopped(view.id(), message);
-    }
-    return isAwaitedAt(timeMicros, other)
-        ? new Skewed.Aligning(view.id(), message)
-        : new Skewed.Unaligned(view.id(), message);
+    long micros = timeMicros - ahead.getOrDefault(other, timeMicros);
+    return cause.statusOf(view.id(), source, other, catalog, micros);
   }
 }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param rejected null if an earlier release has read the source and the list is yet to be made
  * @param readingChange null if its options list no former way of reading values
  * @param watermark null if the source has none
+ * @param newestMillis all events that have been read had arrived by this wall time. It is 0 in the
+ *     commits of releases up to 0.6.0.
+ * @param trail null unless it is too far behind another source
  */
 @RecordBuilder
 public record SourceProgress(
@@ -40,7 +43,9 @@ public record SourceProgress(
     @Nullable RejectedOffsets rejected,
     @Nullable ReadingChange readingChange,
     @Nullable WatermarkProgress watermark,
-    ConnectorState connector)
+    ConnectorState connector,
+    long newestMillis,
+    @Nullable Trail trail)
     implements StreamProgress, SourceProgressBuilder.With {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
@@ -62,7 +67,9 @@ public record SourceProgress(
         null,
         null,
         null,
-        connector);
+        connector,
+        0,
+        null);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -91,7 +98,9 @@ public record SourceProgress(
                 flat.hasTrustedGap,
                 flat.leaderProofs,
                 flat.tailPrints,
-                flat.mirrors));
+                flat.mirrors),
+        flat.newestMillis,
+        flat.trail);
   }
 
   @JsonValue
@@ -119,7 +128,9 @@ public record SourceProgress(
         topic.leaderProofs(),
         topic.tailPrints(),
         topic.mirrors(),
-        connector instanceof TopicState ? null : connector);
+        connector instanceof TopicState ? null : connector,
+        newestMillis,
+        trail);
   }
 
   /**
@@ -150,5 +161,7 @@ public record SourceProgress(
       @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
       long[] tailPrints,
       int mirrors,
-      @Nullable ConnectorState connector) {}
+      @Nullable ConnectorState connector,
+      long newestMillis,
+      @Nullable Trail trail) {}
 }

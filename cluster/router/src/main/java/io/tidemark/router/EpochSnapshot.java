@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class EpochSnapshot implements Snapshot {
   private final Stamp stamp;
   private final List<RelationStatus> errors;
   private final BurstAges bursts;
+  private final SourceRefusals refusals;
   private final boolean isPinned;
   private final int shardCount;
   private final long heardNanos;
@@ -63,7 +65,7 @@ final class EpochSnapshot implements Snapshot {
         client,
         heard,
         shardCount,
-        heard.epoch().readErrors(heard.catalog()),
+        SourceRefusals.readErrors(heard.epoch(), heard.catalog()),
         last == null ? BurstAges.NONE : last.bursts,
         false);
   }
@@ -91,6 +93,7 @@ final class EpochSnapshot implements Snapshot {
     this.heardNanos = client.clock().nanos();
     this.heardMillis = heard.epoch().wallMillis();
     this.bursts = earlierBursts.then(errors, heardNanos);
+    this.refusals = new SourceRefusals(heard.epoch(), heard.catalog());
   }
 
   /** Takes another node's time of day, for an epoch that was not new when it was heard. */
@@ -137,6 +140,11 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public Optional<RelationStatus.Skewed> skewAmong(List<RelationId> reads) {
+    return isPinned ? Optional.empty() : refusals.skewAmong(reads);
+  }
+
+  @Override
   public boolean isTimeAhead() {
     return heard.epoch().isTimeAhead();
   }
@@ -159,7 +167,9 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public Snapshot underPin() {
-    return errors.stream().noneMatch(RelationStatus::isRetryable) && !isTimeAhead()
+    return errors.stream().noneMatch(RelationStatus::isRetryable)
+            && !isTimeAhead()
+            && !refusals.hasTrails()
         ? this
         : new EpochSnapshot(client, heard, shardCount, errors, bursts, true);
   }

@@ -43,6 +43,20 @@ public interface Snapshot extends ShardAccess {
     return status instanceof Skewed.Aligning || status instanceof WorkLeft.Bursting;
   }
 
+  /** Returns why some relations may not be read together, although each may be read alone. */
+  default Optional<Skewed> skewAmong(List<RelationId> reads) {
+    return Optional.empty();
+  }
+
+  /** Fails a statement that would show one source far behind another. */
+  default void checkInStep(List<RelationId> reads) {
+    Skewed skew = skewAmong(reads).orElse(null);
+    if (skew != null) {
+      throw new SqlException(
+          skew.state(), skew.message() + "; to read them together anyway, run SET skew = 'allow'");
+    }
+  }
+
   /** Returns how far a relation's rows trail the sources that feed it, by now. */
   Duration staleness(RelationId relation);
 

@@ -187,7 +187,9 @@ final class OldCluster {
             rejected,
             null,
             null,
-            new TopicState(new int[0], isCompacted ? 1 : 0)));
+            new TopicState(new int[0], isCompacted ? 1 : 0),
+            0,
+            null));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

@@ -2,15 +2,19 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What is served, sent and kept while the cheques are behind the wires. */
@@ -18,7 +22,8 @@ class SkewTest {
   private static final String MOVES =
       "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT 1 AS id, count(*) AS n FROM (%s) AS moves";
   private static final String WIRES = "SELECT payer FROM wires";
-  private static final String BOTH = WIRES + " UNION ALL SELECT payer FROM cheques";
+  private static final String CHEQUES = "SELECT payer FROM cheques";
+  private static final String BOTH = WIRES + " UNION ALL " + CHEQUES;
 
   private final Bank bank = new Bank();
   private final EventLog wires = bank.logs.get("wires");
@@ -159,6 +164,93 @@ class SkewTest {
   }
 
   @Test
+  void aStoppedSourcesOwnViewIsServedOnlyAfterAPause() {
+    nodes.runAndWait(
+        "CREATE SINK out FROM wired WITH (connector = 'simulated', topic = 'out', envelope = 'upsert', key = 'id')");
+    trade(1);
+    wires.breakReaders();
+    trade(4);
+
+    assertThat(statusOf("wired").orElseThrow().message()).contains("source \"wires\" has stopped");
+    assertThat(sentCounts()).last().isEqualTo(20L);
+    assertThat(latest().whyUnfinished()).isEmpty();
+
+    nodes.runAndWait("ALTER SOURCE public.wires PAUSE");
+    assertThat(nodes.query("SELECT n FROM wired")).containsExactly("20");
+    assertThat(state("moves")).contains(Skewed.SourceStopped.class);
+    nodes.runAndWait("ALTER MATERIALIZED VIEW moves SET (skew = 'allow')");
+    assertThat(nodes.query("SELECT n FROM moves")).containsExactly("80");
+  }
+
+  @Test
+  void aPausedSourceIsNotExemptButHoldsUpNoBuildOrPin() {
+    nodes.runAndWait("ALTER SOURCE cheques PAUSE");
+    trade(4);
+
+    assertThat(statusOf("moves").orElseThrow().message()).contains("source \"cheques\" is paused");
+    assertThat(latest().whyUnfinished()).isEmpty();
+    nodes.runAndWait(MOVES.formatted("wired", BOTH));
+    nodes.runAndWait(
+        "CREATE SINK out FROM moves WITH (connector = 'simulated', topic = 'out', envelope = 'upsert', key = 'id', snapshot = false)");
+    assertThat(state("wired")).contains(Skewed.SourceStopped.class);
+
+    nodes.runAndWait("ALTER SOURCE cheques RESUME");
+    run(2);
+    assertThat(nodes.query("SELECT n FROM wired")).containsExactly("100");
+    assertThat(sentCounts()).containsExactly(100L);
+  }
+
+  @Test
+  void sourcesThatWerePausedInStepAreServedAlsoAfterARestart() {
+    nodes.runAndWait(MOVES.formatted("cashed", CHEQUES));
+    trade(1);
+    nodes.runAndWait("ALTER SOURCE cheques PAUSE");
+    nodes.runAndWait("ALTER SOURCE wires PAUSE");
+    trade(5);
+    nodes.kill(0, 1, 2);
+    nodes.start(0, 1, 2);
+    trade(5);
+
+    assertThat(nodes.query("SELECT n FROM moves")).containsExactly("40");
+    assertThat(skewAmong("wired", "cashed")).isEmpty();
+  }
+
+  @Test
+  void aStatementIsRefusedOnlyWhileSourcesThatNoViewJoinsAreApart() {
+    nodes.runAndWait("DROP MATERIALIZED VIEW moves");
+    nodes.runAndWait(MOVES.formatted("cashed", CHEQUES));
+    cheques.setReachable(false);
+    run(10);
+    assertThat(skewAmong("wired", "cashed")).as("nothing has come since").isEmpty();
+
+    trade(1);
+    assertThat(skewAmong("wired", "cashed")).contains(Skewed.Aligning.class);
+    trade(4);
+    assertThat(skewAmong("wired", "cashed")).contains(Skewed.Unaligned.class);
+    assertThat(nodes.query("SELECT n FROM wired")).as("no reader waits").containsExactly("60");
+    assertThat(latest().underPin().isPinned()).isTrue();
+    assertThat(latest().underPin().skewAmong(idsOf("wired", "cashed"))).isEmpty();
+
+    cheques.setReachable(true);
+    run(1);
+    for (int step = 0; step < 20; step++) {
+      trade(1);
+      assertThat(skewAmong("wired", "cashed")).isEmpty();
+    }
+  }
+
+  @Test
+  void aStatementGoesByTheOptionOfAViewForTheSourcesThatMeetInIt() {
+    nodes.runAndWait("ALTER MATERIALIZED VIEW moves SET (skew = 'allow')");
+    nodes.runAndWait("CREATE TABLE notes (id int PRIMARY KEY)");
+    nodes.runAndWait("ALTER SOURCE cheques PAUSE");
+    trade(4);
+
+    assertThat(skewAmong("moves", "notes")).isEmpty();
+    assertThat(skewAmong("moves", "wired")).contains(Skewed.SourceStopped.class);
+  }
+
+  @Test
   void aNewVersionKeepsTheOptionUnlessItNamesIt() {
     nodes.runAndWait("ALTER MATERIALIZED VIEW moves SET (skew = 'allow', priority = 'critical')");
     nodes.runAndWait(MOVES.formatted("moves", BOTH + " WHERE payer > 0"));
@@ -190,10 +282,22 @@ class SkewTest {
 
   /** Returns the variant of its gravest status. */
   private Optional<Class<?>> state(String view) {
+    return statusOf(view).map(Object::getClass);
+  }
+
+  private Optional<RelationStatus> statusOf(String view) {
     Snapshot epoch = latest();
     return new RelationStates(epoch.catalog(), epoch.errors())
-        .of(epoch.catalog().find(view).orElseThrow().id())
-        .map(Object::getClass);
+        .of(epoch.catalog().find(view).orElseThrow().id());
+  }
+
+  private Optional<Class<?>> skewAmong(String... relations) {
+    return latest().skewAmong(idsOf(relations)).map(Object::getClass);
+  }
+
+  private List<RelationId> idsOf(String... relations) {
+    Catalog catalog = latest().catalog();
+    return Stream.of(relations).map(name -> catalog.find(name).orElseThrow().id()).toList();
   }
 
   private boolean isSkewed(String view) {

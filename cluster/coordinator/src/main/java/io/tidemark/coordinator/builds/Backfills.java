@@ -20,6 +20,7 @@ import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -445,8 +446,9 @@ public final class Backfills {
     if (old == null || epoch.knownSkews().isEmpty()) {
       return new Readiness.Ready();
     }
-    List<List<RelationId>> before = skewsUnder(old, catalog, epoch);
-    return skewsUnder(view, catalog, epoch).stream()
+    CommittedEpoch seen = Skew.excusingPauses(epoch, catalog);
+    List<List<RelationId>> before = skewsUnder(old, catalog, seen);
+    return skewsUnder(view, catalog, seen).stream()
         .filter(pair -> !before.contains(pair))
         .<Readiness>map(pair -> new Readiness.WaitsFor(pair.getFirst()))
         .reduce(new Readiness.Ready(), Readiness::and);

@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Skew;
 import io.tidemark.types.RelationId;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -26,7 +27,8 @@ final class SinkBuilds {
           && build.predecessorOf(view.id()).isEmpty()
           && !Sink.of(view).hasSnapshot()) {
         // What it leaves out must be a whole state of its input.
-        RelationStatus state = epoch.storedStates(catalog).of(view.id()).orElse(null);
+        RelationStatus state =
+            Skew.excusingPauses(epoch, catalog).storedStates(catalog).of(view.id()).orElse(null);
         if (state != null) {
           if (!state.passes()) {
             fail.accept(

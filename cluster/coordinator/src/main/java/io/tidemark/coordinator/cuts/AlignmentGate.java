@@ -198,7 +198,7 @@ public final class AlignmentGate {
     }
 
     private boolean isAtStandstill(RelationId source) {
-      return causeOf(source) == Skew.Cause.STOPPED;
+      return causeOf(source).needsStatement();
     }
   }
 }

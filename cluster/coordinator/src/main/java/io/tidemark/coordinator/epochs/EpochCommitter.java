@@ -4,6 +4,7 @@ import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
 import io.tidemark.coordinator.cuts.AlignmentGate;
 import io.tidemark.coordinator.cuts.CutTaker;
+import io.tidemark.coordinator.cuts.Trails;
 import io.tidemark.coordinator.pacing.SourceStates;
 import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -41,6 +42,7 @@ final class EpochCommitter {
   private final Backfills builds;
   private final EpochDriver.Commits commits;
   private final AlignmentGate gate;
+  private final Trails trails;
   private final PriorVersions priorVersions;
   private final HalfTransactions halfTransactions;
   private CommittedEpoch proposed;
@@ -73,13 +75,9 @@ final class EpochCommitter {
     priorVersions = new PriorVersions(proposed, catalog);
     SourceStates states = new SourceStates(state, watch, workers);
     halfTransactions = new HalfTransactions(proposed, catalog, states);
-    gate =
-        new AlignmentGate(
-            clock,
-            cutTaker,
-            (epoch, its, source) -> states.at(epoch, its, source).asCause(),
-            proposed,
-            catalog);
+    AlignmentGate.Causes causes = (epoch, its, source) -> states.at(epoch, its, source).asCause();
+    gate = new AlignmentGate(clock, cutTaker, causes, proposed, catalog);
+    trails = new Trails(causes);
   }
 
   /** Returns the latest epoch whose commit is in the log or on its way there. */
@@ -98,6 +96,7 @@ final class EpochCommitter {
     BooleanSupplier hasRoom = () -> PinLimits.refusal(workers) == null;
     next = priorVersions.addTo(next, epoch.planned.catalog(), hasRoom);
     next = halfTransactions.addTo(next, epoch.planned.catalog(), hasRoom);
+    next = trails.addTo(next, proposed, epoch.planned.catalog(), timings);
     if (precedesRest) {
       next = next.beforeRest();
     }

@@ -19,6 +19,7 @@ import io.tidemark.protocol.ClusterReport.SinkReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.ToCoordinator.SliceStatus;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
@@ -193,7 +194,11 @@ public final class SinkSupervisor {
                   epoch.epoch(),
                   view,
                   progress,
-                  isServed && states.isLive(id),
+                  isServed
+                      && (view.building()
+                              ? Skew.excusingPauses(epoch, catalog).storedStates(catalog)
+                              : states)
+                          .isLive(id),
                   readsEpochBefore,
                   isPublished)
               .progress(

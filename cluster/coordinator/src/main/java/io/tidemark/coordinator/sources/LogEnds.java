@@ -73,10 +73,12 @@ public final class LogEnds {
    *
    * @param intact whether the log then reached as far as had been read of it. One that has lost its
    *     tail takes new events below the offsets, so that passing its end proves nothing.
+   * @param heardMillis when the answer had come
    */
-  private record Sample(String identity, long[] offsets, long millis, boolean intact) {}
+  private record Sample(
+      String identity, long[] offsets, long millis, long heardMillis, boolean intact) {}
 
-  void add(SourceMonitor.Found found) {
+  void add(SourceMonitor.Found found, long nowMillis) {
     if (found.askedMillis() == askedMillis) {
       return;
     }
@@ -87,8 +89,18 @@ public final class LogEnds {
     }
     boolean intact =
         !found.mayShrink() || (read != null && covers(found.writtenEnds(), read.offsets));
-    add(readable, new Sample(found.identity(), found.ends(), askedMillis, intact));
-    add(written, new Sample(found.identity(), found.writtenEnds(), askedMillis, intact));
+    add(readable, new Sample(found.identity(), found.ends(), askedMillis, nowMillis, intact));
+    add(written, new Sample(found.identity(), found.writtenEnds(), askedMillis, nowMillis, intact));
+  }
+
+  /** Returns the earliest moment at which the log is known to have held all before the offsets. */
+  public long heldMillis(String identity, long[] offsets, long nowMillis) {
+    for (Sample sample : readable) {
+      if (sample.identity.equals(identity) && covers(sample.offsets, offsets)) {
+        return Math.min(sample.heardMillis, nowMillis);
+      }
+    }
+    return nowMillis;
   }
 
   /**
@@ -97,7 +109,7 @@ public final class LogEnds {
    */
   public Reached reach(String identity, long[] offsets, long nowMillis, Reached earlier) {
     if (readSince == null || readSince.millis > nowMillis) {
-      readSince = new Sample(identity, offsets, nowMillis, true);
+      readSince = new Sample(identity, offsets, nowMillis, nowMillis, true);
     }
     // These were taken by a clock that was ahead.
     readable.removeIf(sample -> sample.millis > nowMillis);

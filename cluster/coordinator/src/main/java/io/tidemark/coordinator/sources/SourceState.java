@@ -59,7 +59,8 @@ public sealed interface SourceState {
       case Reading _ -> Skew.Cause.BACKLOG;
       case Held held -> held.isBlocked ? Skew.Cause.STOPPED : Skew.Cause.BACKLOG;
       case Unreachable _ -> Skew.Cause.UNREACHABLE;
-      case Paused _, Stopped _ -> Skew.Cause.STOPPED;
+      case Paused _ -> Skew.Cause.PAUSED;
+      case Stopped _ -> Skew.Cause.STOPPED;
     };
   }
 

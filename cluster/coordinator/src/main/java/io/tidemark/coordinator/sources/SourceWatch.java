@@ -117,9 +117,7 @@ public final class SourceWatch implements AutoCloseable {
       if (listing != null) {
         listing.follow(source);
       }
-      if (finding(source.id()) instanceof SourceMonitor.Found found) {
-        requireNonNull(watched.get(source.id())).ends.add(found);
-
+      if (found(source.id()) != null) {
         seen.add(source.id());
       }
       if (isUnreachable(source.id())) {
@@ -215,9 +213,14 @@ public final class SourceWatch implements AutoCloseable {
         : 0;
   }
 
-  /** See {@link ProgressKeeper#look}. */
+  /** Notes where the logs end, also while an epoch is long. See {@link ProgressKeeper#look}. */
   public void look() {
-    watched.values().forEach(entry -> entry.keeper.look());
+    watched.forEach((_, entry) -> {
+      if (entry.monitor.latest() instanceof SourceMonitor.Found found) {
+        entry.ends.add(found, clock.wallMillis());
+      }
+      entry.keeper.look();
+    });
   }
 
   /** Returns a source's keeper, or one that knows nothing if the source is not watched. */

@@ -62,7 +62,9 @@ class ReplayAuditTest {
             list,
             null,
             null,
-            new TopicState(new int[64], 0));
+            new TopicState(new int[64], 0),
+            0,
+            null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

@@ -83,7 +83,8 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     long[] none = {};
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
-        new SourceProgress("log", none, none, 0, 0, 0, 0, list, null, null, ConnectorState.none());
+        new SourceProgress(
+            "log", none, none, 0, 0, 0, 0, list, null, null, ConnectorState.none(), 0, null);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

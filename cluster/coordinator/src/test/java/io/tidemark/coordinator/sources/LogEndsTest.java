@@ -55,7 +55,7 @@ class LogEndsTest {
     long[][] offsets = new long[400][4000];
     for (int millis = 1; millis < offsets.length; millis++) {
       offsets[millis][0] = millis;
-      ends.add(new Found("log", offsets[0], offsets[millis], millis));
+      ends.add(new Found("log", offsets[0], offsets[millis], millis), millis);
     }
 
     assertThat(Stream.of(offsets).map(read -> ends.reach("log", read, 0, Reached.NEVER)).distinct())
@@ -67,7 +67,7 @@ class LogEndsTest {
     long[][] offsets = new long[1600][1000];
     for (int millis = 1; millis < offsets.length; millis++) {
       offsets[millis][0] = millis;
-      ends.add(new Found("log", offsets[0], offsets[millis], millis));
+      ends.add(new Found("log", offsets[0], offsets[millis], millis), millis);
     }
 
     for (int millis = 1; millis < offsets.length; millis++) {
@@ -86,7 +86,8 @@ class LogEndsTest {
             true,
             millis,
             Cleanup.DELETE,
-            null));
+            null),
+        millis);
   }
 
   private Reached commit(long millis, long offset) {

@@ -39,7 +39,9 @@ class ViewCutsTest {
             list,
             null,
             null,
-            new TopicState(new int[1], 0)),
+            new TopicState(new int[1], 0),
+            0,
+            null),
         START);
   }
 

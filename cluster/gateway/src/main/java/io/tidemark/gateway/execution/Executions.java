@@ -80,7 +80,7 @@ public final class Executions {
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> {
-        Reads.checkStaleness(session, write, planning.snapshot());
+        Reads.checkSources(session, write, planning.snapshot());
         yield Restriction.over(
             () -> Writes.start(session, planning, write, parameters, restriction, alone),
             restriction);

@@ -78,7 +78,7 @@ final class LoneWrite implements Execution {
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
       Restriction restriction = Privileges.check(session, planning.plan());
-      Reads.checkStaleness(
+      Reads.checkSources(
           session, (Statement.Write) planning.plan().statement(), planning.snapshot());
       // Its names may have come to stand for a view that hides rows.
       attempt = Restriction.over(() -> start(valuesForNewPlan(), restriction), restriction);

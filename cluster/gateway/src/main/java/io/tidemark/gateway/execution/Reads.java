@@ -7,6 +7,7 @@ import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.PendingDdl;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Settings;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -39,7 +40,7 @@ final class Reads {
         && !query.reads().stream().allMatch(id -> CatalogSchema.find(id).isPresent())) {
       throw OpenTransaction.needsCommit("a read after a write");
     }
-    checkStaleness(query.reads(), snapshot, session.variables().current().maxStaleness());
+    checkSources(session, query.reads(), snapshot);
     if (query.scans()) {
       planning.startScan();
     }
@@ -105,14 +106,22 @@ final class Reads {
   }
 
   /** Only an INSERT can read anything but its own table, and a table is never stale. */
-  static void checkStaleness(Session session, Statement.Write write, Snapshot snapshot) {
+  static void checkSources(Session session, Statement.Write write, Snapshot snapshot) {
     if (write instanceof Statement.Insert insert) {
       // The epoch does not have the tables that the transaction has made.
       List<RelationId> reads =
           Rels.scanned(insert.rows()).stream()
               .filter(id -> snapshot.catalog().find(id).isPresent())
               .toList();
-      checkStaleness(reads, snapshot, session.variables().current().maxStaleness());
+      checkSources(session, reads, snapshot);
+    }
+  }
+
+  private static void checkSources(Session session, List<RelationId> reads, Snapshot snapshot) {
+    Settings settings = session.variables().current();
+    checkStaleness(reads, snapshot, settings.maxStaleness());
+    if (!settings.allowsSkew()) {
+      snapshot.checkInStep(reads);
     }
   }
 

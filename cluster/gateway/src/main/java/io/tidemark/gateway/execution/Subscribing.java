@@ -88,7 +88,8 @@ public record Subscribing(
                 planning.pathIn(planning.snapshot().catalog()),
                 Actor.BUILT_IN,
                 namesOf(planning.plan())),
-            readings(session, planning, parameters));
+            readings(session, planning, parameters),
+            settings.allowsSkew());
     SubscriberRights rights =
         new SubscriberRights(
             session.services().cluster(),

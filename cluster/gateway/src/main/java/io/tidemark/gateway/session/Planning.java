@@ -217,10 +217,16 @@ public final class Planning implements AutoCloseable {
   private boolean mayTakeLaterEpoch() {
     return runs
         && snapshot != null
-        && !snapshot().errors().isEmpty()
         && !requireNonNull(plan).isCompletedExceptionally()
+        && (!snapshot().errors().isEmpty() || joinsAligningSources())
         && session.transaction().snapshot() == null
         && session.variables().current().readEpoch().isEmpty();
+  }
+
+  private boolean joinsAligningSources() {
+    return !session.variables().current().allowsSkew()
+        && TableWaits.joinsAligningSources(plan(), snapshot())
+        && !isTooStale(TableWaits.readsOf(plan(), snapshot()));
   }
 
   /** Has the session wait, if a view that it needs can soon be read again. */
@@ -257,7 +263,7 @@ public final class Planning implements AutoCloseable {
     boolean waits =
         TableWaits.isLocked(plan(), snapshot())
             || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
-                && TableWaits.pinMustWait(plan(), snapshot()))
+                && (TableWaits.pinMustWait(plan(), snapshot()) || joinsAligningSources()))
             || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
                 && TableWaits.addsToBacklog(plan(), snapshot()));
     if (waits) {

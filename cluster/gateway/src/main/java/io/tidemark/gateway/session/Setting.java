@@ -8,6 +8,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,8 @@ public enum Setting {
    * See journal/rising-epochs.md.
    */
   MAX_STALENESS("max_staleness", "0"),
+  /** Whether a statement may read sources that are apart. A view has an option of its own. */
+  SKEW("skew", "refuse"),
   STATEMENT_TIMEOUT("statement_timeout", "0"),
   APPLICATION_NAME("application_name", ""),
   BYTEA_OUTPUT("bytea_output", "hex"),
@@ -115,6 +118,10 @@ public enum Setting {
       case MAX_STALENESS, STATEMENT_TIMEOUT, LOCK_TIMEOUT, IDLE_IN_TRANSACTION_SESSION_TIMEOUT -> {
         require(DURATION.matcher(value).matches(), value);
         yield value;
+      }
+      case SKEW -> {
+        require(value.matches("(?i)refuse|allow"), value);
+        yield value.toLowerCase(Locale.ROOT);
       }
       case DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY, ROW_SECURITY -> {
         require(value.matches("(?i)on|true|yes|1|off|false|no|0"), value);

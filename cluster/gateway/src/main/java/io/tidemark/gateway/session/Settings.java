@@ -18,6 +18,7 @@ public final class Settings {
   private final EnumMap<Setting, String> changed;
   private final OptionalLong readEpoch;
   private final Duration maxStaleness;
+  private final boolean allowsSkew;
   private final Duration statementTimeout;
   private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
@@ -32,6 +33,7 @@ public final class Settings {
     String epoch = get(Setting.READ_EPOCH);
     readEpoch = epoch.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
     maxStaleness = Setting.duration(get(Setting.MAX_STALENESS));
+    allowsSkew = get(Setting.SKEW).equals("allow");
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
@@ -121,6 +123,10 @@ public final class Settings {
   /** Returns zero for no limit. */
   public Duration maxStaleness() {
     return maxStaleness;
+  }
+
+  public boolean allowsSkew() {
+    return allowsSkew;
   }
 
   /** Returns zero for no limit. */

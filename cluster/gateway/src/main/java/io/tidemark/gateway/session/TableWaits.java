@@ -69,6 +69,18 @@ public final class TableWaits {
         : List.of();
   }
 
+  /** Returns whether sources that only the statement joins are expected to be in step soon. */
+  static boolean joinsAligningSources(Plan plan, Snapshot snapshot) {
+    return snapshot.skewAmong(readsOf(plan, snapshot)).filter(snapshot::endsSoon).isPresent();
+  }
+
+  /** The epoch does not have the tables that the transaction has made. */
+  static List<RelationId> readsOf(Plan plan, Snapshot snapshot) {
+    return plan.query() != null
+        ? plan.query().reads()
+        : usedToWrite(plan).stream().filter(id -> snapshot.catalog().find(id).isPresent()).toList();
+  }
+
   /** Returns whether a large write keeps a statement from running. Every such write ends. */
   static boolean isLocked(Plan plan, Snapshot snapshot) {
     return !snapshot.errors().isEmpty()

@@ -102,6 +102,9 @@ final class SubscriptionFeed {
     return ClientFutures.NOW
         .thenCompose(_ -> {
           Followed query = plannedFor(epoch, from);
+          if (!request.allowsSkew()) {
+            epoch.checkInStep(query.planned().query().reads());
+          }
           return (from == null
                   ? all.differences.start(query, epoch, this::progress)
                   : all.differences.between(

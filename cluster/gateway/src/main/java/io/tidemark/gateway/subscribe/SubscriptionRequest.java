@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes with UNKNOWN for those that each catalog decides anew
  * @param parameters its parameters' values, as text
  * @param readings what the query reads of its session, such as {@code current_user}, as text
+ * @param allowsSkew whether it shows the epochs at which the sources that it joins are apart
  */
 public record SubscriptionRequest(
     String sql,
@@ -22,4 +23,5 @@ public record SubscriptionRequest(
     List<@Nullable String> parameters,
     List<Column> columns,
     Outlook outlook,
-    Map<Expr.Call, @Nullable String> readings) {}
+    Map<Expr.Call, @Nullable String> readings,
+    boolean allowsSkew) {}

@@ -44,7 +44,12 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
 
   /** The settings that a short query depends on. */
   record Profile(
-      Actor user, SearchPath path, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
+      Actor user,
+      SearchPath path,
+      Zone zone,
+      Duration maxStaleness,
+      boolean allowsSkew,
+      Duration statementTimeout) {}
 
   private record Named(String name, Prepared statement) {}
 
@@ -101,6 +106,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
                   settings.searchPath(),
                   settings.zone(),
                   settings.maxStaleness(),
+                  settings.allowsSkew(),
                   settings.statementTimeout()));
     }
     setPolled(true);

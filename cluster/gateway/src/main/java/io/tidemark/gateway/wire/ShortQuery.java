@@ -143,7 +143,9 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
 
   private boolean suits(Snapshot snapshot) {
     return snapshot.catalog().version() == request.catalogVersion()
-        && !TableWaits.holdsUp(request.plan(), snapshot);
+        && !TableWaits.holdsUp(request.plan(), snapshot)
+        && (profile.allowsSkew()
+            || snapshot.skewAmong(requireNonNull(request.plan().query()).reads()).isEmpty());
   }
 
   private @Nullable Restriction check(Snapshot snapshot) {

@@ -23,6 +23,6 @@ class SubscriptionPlansTest {
 
   private static SubscriptionRequest request(String sql) {
     return new SubscriptionRequest(
-        sql, List.of(), List.of(), List.of(), Outlook.of(Zone.UTC), Map.of());
+        sql, List.of(), List.of(), List.of(), Outlook.of(Zone.UTC), Map.of(), false);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.plan.catalog;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidemark.types.text.Identifiers;
 import java.util.List;
 
 /**
@@ -78,6 +79,11 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
   public int compareTo(QualifiedName other) {
     int bySchema = schema.compareTo(other.schema);
     return bySchema != 0 ? bySchema : name.compareTo(other.name);
+  }
+
+  /** Returns it as a statement has to write it, whatever the search path. */
+  public String quoted() {
+    return Identifiers.quoted(schema) + "." + Identifiers.quoted(name);
   }
 
   /** Returns it as messages and system tables show it, with its schema unless that is public. */

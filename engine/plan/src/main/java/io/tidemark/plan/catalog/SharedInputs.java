@@ -64,7 +64,11 @@ public final class SharedInputs {
 
   /** Returns the roots that one meets in a view itself, and not only in one of its inputs. */
   public SortedSet<RelationId> partnersIn(RelationId view, RelationId root) {
-    List<Set<RelationId>> all = sides.getOrDefault(view, List.of());
+    return partnersAmong(sides.getOrDefault(view, List.of()), root);
+  }
+
+  /** Returns the roots that one meets where some inputs, with these roots, come together. */
+  public static SortedSet<RelationId> partnersAmong(List<Set<RelationId>> all, RelationId root) {
     long carriers = all.stream().filter(side -> side.contains(root)).count();
     SortedSet<RelationId> partners = new TreeSet<>();
     all.stream().filter(side -> carriers > (side.contains(root) ? 1 : 0)).forEach(partners::addAll);

@@ -50,7 +50,7 @@ public record CurrentText(
   }
 
   public static String full(QualifiedName name) {
-    return Identifiers.quoted(name.schema()) + "." + Identifiers.quoted(name.name());
+    return name.quoted();
   }
 
   /**

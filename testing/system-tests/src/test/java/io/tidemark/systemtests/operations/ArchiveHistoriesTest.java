@@ -79,6 +79,7 @@ class ArchiveHistoriesTest {
             "t");
         run(sql, "ALTER SOURCE unread RESUME");
         await(sql, "SELECT state FROM tidemark.sources WHERE name = 'unread'", "stopped");
+        run(sql, "ALTER SOURCE unread PAUSE");
         assertThat(run(sql, "TABLE unread_sum")).isEqualTo("45");
 
         // A new leader alone is no other history.

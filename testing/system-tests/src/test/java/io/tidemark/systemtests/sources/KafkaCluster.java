@@ -88,6 +88,12 @@ final class KafkaCluster implements AutoCloseable {
     sql = cluster.connect(0);
   }
 
+  /** Pauses a source that has stopped, so that a query of its rows is answered. */
+  String lastRows(String source, String sql) throws SQLException {
+    run("ALTER SOURCE " + source + " PAUSE");
+    return query(sql);
+  }
+
   @Override
   public void close() throws SQLException {
     sql.close();

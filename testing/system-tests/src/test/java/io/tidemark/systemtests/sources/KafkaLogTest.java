@@ -255,7 +255,7 @@ class KafkaLogTest extends TwoBrokers {
     site.run("ALTER SOURCE robbed RESUME");
     await(() -> site.source("state", "robbed"), "stopped");
     assertThat(site.source("error", "robbed")).contains("lacks 1 of the stored keys, such as (a)");
-    assertThat(site.query("TABLE robbed_rows")).isEqualTo("a,b");
+    assertThat(site.lastRows("robbed", "TABLE robbed_rows")).isEqualTo("a,b");
   }
 
   /** The reader waits at the first gap, and passes the second, which has come behind its survey. */
@@ -300,7 +300,7 @@ class KafkaLogTest extends TwoBrokers {
             return site.source("state", name);
           },
           "stopped");
-      assertThat(site.query(rows)).isIn("error 57P03", "a,b,c");
+      assertThat(site.lastRows(name, rows)).isIn("error 57P03", "a,b,c");
       site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
     }
     site.await(rows, "a,b,c,d");
@@ -431,7 +431,7 @@ class KafkaLogTest extends TwoBrokers {
     site.run("ALTER SOURCE " + name + " RESUME");
     await(() -> site.source("state", name), "stopped");
     assertThat(site.source("error", name)).contains("the broker may also have lost them");
-    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+    assertThat(site.lastRows(name, "TABLE " + name + "_sum")).isEqualTo("1");
 
     if (skips) {
       assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))

@@ -85,7 +85,7 @@ class KafkaTruncationTest extends TwoBrokers {
     await(() -> site.source("state", "covered"), "stopped");
     assertThatThrownBy(() -> site.run("ALTER SOURCE covered RESUME"))
         .hasMessageContaining("truncated");
-    assertThat(site.query("TABLE covered_sum")).isEqualTo("1");
+    assertThat(site.lastRows("covered", "TABLE covered_sum")).isEqualTo("1");
   }
 
   @Test
@@ -140,7 +140,7 @@ class KafkaTruncationTest extends TwoBrokers {
       site.run("ALTER SOURCE " + name + " RESUME");
     }
     await(() -> site.source("state", name), "stopped");
-    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+    assertThat(site.lastRows(name, "TABLE " + name + "_sum")).isEqualTo("1");
 
     site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
     if (inAnOutage) {
@@ -149,7 +149,7 @@ class KafkaTruncationTest extends TwoBrokers {
       // The leader has seen the truncation itself, which is more than a gap.
       await(() -> site.source("state", name), "stopped");
       assertThat(site.source("error", name)).contains("truncated");
-      assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+      assertThat(site.lastRows(name, "TABLE " + name + "_sum")).isEqualTo("1");
     }
   }
 
@@ -172,7 +172,7 @@ class KafkaTruncationTest extends TwoBrokers {
         .hasMessageContainingAll(
             "while nobody watched",
             "ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
-    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+    assertThat(site.lastRows(name, "TABLE " + name + "_sum")).isEqualTo("1");
 
     site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
     put(name, "", 1000);
@@ -282,7 +282,7 @@ class KafkaTruncationTest extends TwoBrokers {
     site.run("ALTER SOURCE regrown RESUME");
     await(() -> site.source("state", "regrown"), "stopped");
     assertThatThrownBy(() -> site.run(move.formatted(""))).hasMessageContaining("truncated");
-    assertThat(site.query("TABLE regrown_sum")).isEqualTo("1");
+    assertThat(site.lastRows("regrown", "TABLE regrown_sum")).isEqualTo("1");
 
     site.run(move.formatted("WITH (history = 'discard')"));
     assertThat(site.query("TABLE regrown_sum")).isEqualTo("110");

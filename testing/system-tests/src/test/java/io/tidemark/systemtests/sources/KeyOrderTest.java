@@ -53,7 +53,7 @@ class KeyOrderTest {
     rig.restart();
     String error = awaitStop("prices");
     assertThat(error).contains("in partition 1, the event at offset 0", "partition 0 has too");
-    rig.await("TABLE prices", "1|10");
+    assertThat(rig.lastRows("prices", "TABLE prices")).isEqualTo("1|10");
     for (String options : new String[] {"", " WITH (history = 'available')"}) {
       assertThatThrownBy(() -> rig.run("ALTER SOURCE prices RESUME" + options))
           .hasMessageContaining("key_order");

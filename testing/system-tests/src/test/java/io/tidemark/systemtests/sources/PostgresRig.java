@@ -111,15 +111,21 @@ final class PostgresRig implements AutoCloseable {
     }
   }
 
-  /** Returns why the source has stopped, once it has. */
-  String awaitStop() {
-    return eventually()
-        .until(
-            () ->
-                rows(
-                    "SELECT error FROM tidemark.sources WHERE name = 'shop' AND state = 'stopped'"),
-            found -> !found.isEmpty())
-        .getFirst();
+  /**
+   * Returns why the source has stopped, once it has. It is then paused, so that its last rows are
+   * served.
+   */
+  String awaitStop() throws SQLException {
+    String cause =
+        eventually()
+            .until(
+                () ->
+                    rows(
+                        "SELECT error FROM tidemark.sources WHERE name = 'shop' AND state = 'stopped'"),
+                found -> !found.isEmpty())
+            .getFirst();
+    run("ALTER SOURCE shop PAUSE");
+    return cause;
   }
 
   List<String> slots() throws SQLException {

@@ -141,7 +141,7 @@ class SourcesInStepTest {
   }
 
   @Test
-  void aStoppedSourceFailsTheViewsInWhichItMeetsAnotherAndNothingElse() throws Exception {
+  void aStoppedSourceFailsItsViewsAndNothingElse() throws Exception {
     String shop = open("halt");
     rig.run("ALTER SOURCE halt_out SET (on_error = 'stop')");
     rig.run(
@@ -157,6 +157,12 @@ class SourcesInStepTest {
     rig.await("SELECT state FROM tidemark.sources WHERE name = 'halt_out'", "stopped");
     rig.await(
         "SELECT staleness > interval '3 s' FROM tidemark.relations WHERE name = 'halt_out'", "t");
+    for (String view : List.of("halt_items", "halt_moved")) {
+      assertThatThrownBy(() -> rig.run("TABLE " + view))
+          .hasFieldOrPropertyWithValue("SQLState", "57P03")
+          .hasMessageContaining("ALTER SOURCE public.halt_out PAUSE");
+    }
+    rig.run("ALTER SOURCE public.halt_out PAUSE");
     assertThat(rig.query("TABLE halt_items")).isEqualTo("0");
     send("halt_in", item(1));
     rig.await("TABLE halt_delivered", "1");
@@ -187,8 +193,7 @@ class SourcesInStepTest {
     assertThat(rig.query("TABLE halt_items")).isEqualTo("1");
     rig.run("ALTER MATERIALIZED VIEW halt RESET (skew)");
     assertThat(rig.query("TABLE halt_items")).isEqualTo(REFUSED);
-    rig.run("ALTER SOURCE halt_out PAUSE");
-    assertThat(rig.query("TABLE halt_items")).isEqualTo("1");
+
     rig.run("ALTER SOURCE halt_out RESUME WITH (reject = '0:0')");
     rig.await("SELECT state FROM tidemark.relations WHERE name = '%s'".formatted(shop), "live");
   }
@@ -198,11 +203,56 @@ class SourcesInStepTest {
     String shop = open("late");
     rig.run("ALTER SOURCE late_in PAUSE");
     trade(shop, Times.HISTORY);
+    rig.run("ALTER MATERIALIZED VIEW late SET (skew = 'allow')");
     rig.await("SELECT count(*) FROM late WHERE n < 0", Integer.toString(ITEMS));
+    rig.run("ALTER MATERIALIZED VIEW late RESET (skew)");
     Thread.sleep(TOLERATED);
+    assertThat(stockOf(shop)).isEqualTo(REFUSED);
     rig.run("ALTER SOURCE late_in RESUME");
 
     assertThat(stockOf(shop)).isEqualTo("0/" + ITEMS);
+  }
+
+  @Test
+  void aStatementThatJoinsSourcesIsRefusedWhileTheyAreApart() throws Exception {
+    open("joined");
+    rig.run(
+        """
+        DROP MATERIALIZED VIEW joined;
+        CREATE MATERIALIZED VIEW delivered AS SELECT 1 AS id, count(*) AS n FROM joined_in;
+        CREATE MATERIALIZED VIEW sold AS SELECT 1 AS id, count(*) AS n FROM joined_out;
+        CREATE VIEW left_over AS SELECT d.n - s.n AS n FROM delivered d JOIN sold s USING (id);
+        CREATE TABLE noted (n bigint)\
+        """);
+    rig.run("ALTER SOURCE joined_out PAUSE");
+    send("joined_out", item(1));
+    Thread.sleep(TOLERATED.plusSeconds(1));
+    assertThat(rig.query("TABLE left_over")).isEqualTo("0");
+
+    send("joined_in", item(1));
+    rig.await("SELECT n FROM delivered", "1");
+    for (String statement :
+        List.of(
+            "TABLE left_over",
+            "SELECT d.n, s.n FROM delivered d, sold s WHERE d.id = 1 AND s.id = 1",
+            "INSERT INTO noted TABLE left_over",
+            "CREATE TABLE copied AS TABLE left_over",
+            "BEGIN; DECLARE c CURSOR FOR TABLE left_over; FETCH c")) {
+      assertThatThrownBy(() -> rig.run(statement))
+          .as(statement)
+          .hasFieldOrPropertyWithValue("SQLState", "57P03")
+          .hasMessageContainingAll("source \"joined_out\" is paused", "SET skew = 'allow'");
+      rig.run("ROLLBACK");
+    }
+    rig.run("SET skew = 'allow'");
+    assertThat(rig.query("TABLE left_over")).isEqualTo("1");
+    rig.run("RESET skew");
+    rig.run("SET read_epoch = " + rig.query("SELECT pin_epoch()"));
+    assertThat(rig.query("TABLE left_over")).isEqualTo("1");
+    rig.run("RESET read_epoch");
+
+    rig.run("ALTER SOURCE joined_out RESUME");
+    assertThat(rig.query("TABLE left_over")).isEqualTo("0");
   }
 
   /** Makes a view of stock over costly deliveries and cheap sales. */

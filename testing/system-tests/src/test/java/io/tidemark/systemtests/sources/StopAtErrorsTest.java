@@ -61,7 +61,7 @@ class StopAtErrorsTest {
     rig.cluster.killAll();
     rig.restart();
     assertThat(awaitStop("pay")).isEqualTo("0:5001");
-    rig.await("SELECT * FROM pay_sum", "5000");
+    assertThat(rig.lastRows("pay", "TABLE pay_sum")).isEqualTo("5000");
     rig.run("ALTER SOURCE pay RESUME WITH (reject = '0:5001')");
     rig.await("SELECT * FROM pay_sum", "5001");
   }
@@ -152,7 +152,7 @@ class StopAtErrorsTest {
       producer.send(new ProducerRecord<>("large", ONE)).get();
     }
     assertThat(awaitStop("large")).isEqualTo("0:1");
-    rig.await("SELECT * FROM large_sum", "1");
+    assertThat(rig.lastRows("large", "TABLE large_sum")).isEqualTo("1");
     rig.run("ALTER SOURCE large RESUME WITH (reject = '0:1')");
     rig.await("SELECT * FROM large_sum", "2");
   }
