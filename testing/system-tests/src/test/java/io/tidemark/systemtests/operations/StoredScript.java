@@ -40,7 +40,10 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
                   .toList();
           try {
             run(sql, words[0], words[words.length - 1], rows);
-          } catch (SQLException | AssertionError | ConditionTimeoutException e) {
+          } catch (ConditionTimeoutException e) {
+            List<String> sources = Rows.of(sql, "SELECT name, state, error FROM tidemark.sources");
+            throw new AssertionError(step + "\n" + e.getMessage() + "\n" + sources, e);
+          } catch (SQLException | AssertionError e) {
             throw new AssertionError(step + "\n" + e.getMessage(), e);
           }
         }

@@ -71,8 +71,10 @@ class StoredWindowsTest {
   void clusterAndBackupsOpenWholeAndGoOn(Path archive) throws Exception {
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
-      kafka.expire("orders", STORED_ORDERS / 2);
-      kafka.expire("rates", STORED_ORDERS / 20);
+      // Later releases stop if one outage takes both a partition's leader and the last record read.
+      int kept = StoredArchives.releaseOf(archive).equals("0.5.0") ? 0 : 1;
+      kafka.expire("orders", STORED_ORDERS / 2 - kept);
+      kafka.expire("rates", STORED_ORDERS / 20 - kept);
       send(cluster, kafka, STORED_ORDERS + 1, ALL_ORDERS);
       checkAndGoOn(cluster, kafka);
       new StoredScript(cluster, kafka, dir)
