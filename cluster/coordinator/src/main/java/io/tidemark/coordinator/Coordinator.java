@@ -515,6 +515,7 @@ public final class Coordinator {
       }
       if (leader == null
           || record instanceof CommitLogRecord.Observed
+          || record instanceof CommitLogRecord.ArchivesKnown
           || record instanceof CommitLogRecord.CutTaken) {
         return;
       }

@@ -182,14 +182,18 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
-    archives = new ArchiveSupervisor(platform, state, workers, watch, register::agreedWallMillis);
+    archives =
+        new ArchiveSupervisor(
+            platform, state, workers, watch, register::agreedWallMillis, this::append);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);
     sinkChecks =
         new SinkChecks(clock, state, connectors, backups, this::submitChecked, this::append);
     schemaReviews = new SchemaReviews(connectors, proposer, migration);
-    listAmendments = new ListAmendments(watch, proposer, migration);
+    listAmendments = new ListAmendments(connectors, watch, proposer, migration);
+    proposer.completeWith(
+        (before, after) -> listAmendments.complete(before, after, state.history().latest()));
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);

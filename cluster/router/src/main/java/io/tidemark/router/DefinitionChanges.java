@@ -8,6 +8,7 @@ import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -242,8 +243,12 @@ final class DefinitionChanges {
         ((EpochSnapshot) snapshot)
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
     var sources = ((EpochSnapshot) snapshot).committed().sources();
+    // Readers of files do not report it.
     Predicate<RelationId> hasDropped =
-        id -> sources.containsKey(id) && sources.get(id).connector().hasDroppedLargeValues();
+        id ->
+            sources.containsKey(id)
+                && (sources.get(id).connector().hasDroppedLargeValues()
+                    || catalog.find(id).filter(FilePlace::isReadBy).isPresent());
     Statement.Ddl named = RecountedColumns.namedIn(ddl, hasDropped);
     RecountedColumns.requireNoClosedRows(named, catalog, hasDropped);
     Statement.Ddl planned =

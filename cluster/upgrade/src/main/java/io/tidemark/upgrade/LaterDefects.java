@@ -4,6 +4,7 @@ import static io.tidemark.upgrade.Release.V0_3;
 import static io.tidemark.upgrade.Release.V0_4;
 import static io.tidemark.upgrade.Release.V0_6;
 
+import io.tidemark.coordinator.builds.Coverage;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.catalog.Catalog;
@@ -26,6 +27,12 @@ final class LaterDefects {
           0,
           null);
 
+  private static final Defect SKIPPED_FILES =
+      new Defect(
+          "release 0.6.0 built it with history = 'available' or 'discard', and then left out any file that it could not read at that moment",
+          0,
+          null);
+
   private final Catalog catalog;
   private final CommittedEpoch latest;
   private final Provenance provenance;
@@ -45,7 +52,17 @@ final class LaterDefects {
   List<Defect> of(Relation relation) {
     // Release 0.6.0 has marked what the earlier ones left, and users may have accepted that since.
     Stream<Defect> all = past.last() == V0_6 ? Stream.empty() : beforeSixthRelease(relation);
-    return all.distinct().toList();
+    return Stream.concat(all, inSkippedFiles(relation)).distinct().toList();
+  }
+
+  /** Only a view that accepted losses went without files. A sink's start says nothing of that. */
+  private Stream<Defect> inSkippedFiles(Relation relation) {
+    return relation instanceof Relation.View view && !view.isSink()
+        ? catalog.sources().stream()
+            .filter(source -> Coverage.hasUnknownGaps(view, source))
+            .flatMap(source ->
+                new MisreadFields(source, List.of(SKIPPED_FILES), _ -> true).in(view, graphs))
+        : Stream.empty();
   }
 
   private Stream<Defect> beforeSixthRelease(Relation relation) {

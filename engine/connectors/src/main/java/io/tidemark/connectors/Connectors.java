@@ -12,6 +12,7 @@ import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Opens sources and sinks by their options. */
 public interface Connectors {
@@ -47,6 +48,14 @@ public interface Connectors {
    */
   default boolean hasOneReader(Relation.Source source) {
     return false;
+  }
+
+  /**
+   * Returns what a source's options change in its {@linkplain SourceMonitor.Listing list} without a
+   * look, or null. This does not block.
+   */
+  default SourceMonitor.@Nullable Amendment amendment(Relation.Source source, int countersBefore) {
+    return null;
   }
 
   /** Opens the survey of a source that has a registry. This does not block. */

@@ -62,6 +62,9 @@ public final class BackfillStarts {
   private boolean awaitsArchive;
   private @Nullable String archiveFailure;
 
+  /** Why an upsert source's stored rows may not be served. No option waives it. */
+  private @Nullable String outdatedRows;
+
   BackfillStarts(
       Catalog catalog,
       Build build,
@@ -152,7 +155,9 @@ public final class BackfillStarts {
 
   /** Returns why the build must not start, if it would lack events without leave to. */
   @Nullable String refusal() {
-    if (archiveFailure != null || lacking.isEmpty()) {
+    if (outdatedRows != null) {
+      return outdatedRows;
+    } else if (archiveFailure != null || lacking.isEmpty()) {
       return archiveFailure;
     }
     String cause = String.join("; ", causes);
@@ -349,6 +354,13 @@ public final class BackfillStarts {
             log != null && log.chosen() == null && unread
                 ? History.originsOf(catalog.get(source), log)
                 : progress.offsets());
+    List<Integer> gone = history(source).partitionsLacking(needed);
+    if (!gone.isEmpty()
+        && !Arrays.equals(known.past(progress.origins()), known.past(progress.offsets()))) {
+      outdatedRows =
+          "source %s still has the rows that it read for its earlier views, and records that may have changed them since are gone from partitions %s; drop the source and create it again, and then create the view WITH (history = 'available')"
+              .formatted(name(source), gone);
+    }
     long[] start = withinHistory(view, source, needed);
     List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);
     if (!lost.isEmpty()) {

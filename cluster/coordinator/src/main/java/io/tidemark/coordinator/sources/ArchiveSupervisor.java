@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Ints;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ArchiveFacts;
 import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.ArchiveOrder;
@@ -25,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +46,12 @@ public final class ArchiveSupervisor {
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
   private final LongSupplier agreedMillis;
+  private final Consumer<CommitLogRecord> log;
+
+  /** What earlier leaders have logged, until the source has a watch that takes it. */
+  private final SortedMap<RelationId, ArchiveFacts> unrecalled;
+
+  private SortedMap<RelationId, ArchiveFacts> logged;
   private Set<NodeId> ordered = Set.of();
   private long orderedNanos;
 
@@ -50,7 +60,11 @@ public final class ArchiveSupervisor {
       ClusterState state,
       WorkerHeartbeats workers,
       SourceWatch watch,
-      LongSupplier agreedMillis) {
+      LongSupplier agreedMillis,
+      Consumer<CommitLogRecord> log) {
+    this.log = log;
+    logged = state.archives();
+    unrecalled = new TreeMap<>(logged);
     this.agreedMillis = agreedMillis;
     this.platform = platform;
     this.state = state;
@@ -67,6 +81,7 @@ public final class ArchiveSupervisor {
       return;
     }
     orderedNanos = nowNanos;
+    keepFacts();
     Map<NodeId, List<ArchiveOrder>> orders = new TreeMap<>();
     for (Relation.Source source : archived()) {
       SourceProgress progress = served.sources().get(source.id());
@@ -76,13 +91,9 @@ public final class ArchiveSupervisor {
           && archive.options().options().equals(source.options())) {
         Map<NodeId, List<Integer>> shares = deal(source.id(), progress.offsets().length);
         archive.ordered(shares.keySet(), progress.offsets(), nowNanos);
-        long[] logStarts =
-            History.of(
-                    watch.logFinding(source.id()) instanceof SourceMonitor.Found found
-                        ? found
-                        : null)
-                .ofLog(progress.identity())
-                .logStarts();
+        SourceMonitor.Found topic =
+            watch.logFinding(source.id()) instanceof SourceMonitor.Found found ? found : null;
+        long[] logStarts = History.of(topic).ofLog(progress.identity()).logStarts();
         // Those without a share have readers too.
         up().forEach(worker ->
             orders
@@ -102,6 +113,7 @@ public final class ArchiveSupervisor {
                         archive.agreed(progress.offsets().length),
                         archive.failure(),
                         !isReplayed(source),
+                        !source.paused() && (topic == null || topic.cleanup().compacts()),
                         agreedMillis.getAsLong())));
       }
     }
@@ -110,6 +122,27 @@ public final class ArchiveSupervisor {
     relieved.forEach(worker -> orders.putIfAbsent(worker, List.of()));
     orders.forEach((worker, own) ->
         platform.network().send(worker, Channel.WORKER, new ToWorker.Archive(own)));
+  }
+
+  /** Logs what the workers have found, since the evidence may be gone when the next leader asks. */
+  private void keepFacts() {
+    SortedMap<RelationId, ArchiveFacts> facts = new TreeMap<>();
+    for (Relation.Source source : archived()) {
+      ArchiveWatch archive = watch.archive(source.id());
+      ArchiveFacts earlier = unrecalled.get(source.id());
+      if (archive != null) {
+        var _ = earlier != null && archive.recall(earlier);
+        unrecalled.remove(source.id());
+        facts.put(source.id(), archive.facts());
+      } else if (earlier != null) {
+        facts.put(source.id(), earlier);
+      }
+    }
+    unrecalled.keySet().retainAll(facts.keySet());
+    if (!facts.equals(logged)) {
+      logged = facts;
+      log.accept(new CommitLogRecord.ArchivesKnown(facts));
+    }
   }
 
   public void accept(NodeId worker, ToCoordinator.Archived answer) {

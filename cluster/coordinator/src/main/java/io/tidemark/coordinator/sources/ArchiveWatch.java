@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.state.ArchiveFacts;
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.ArchiveStanding;
@@ -43,19 +44,40 @@ final class ArchiveWatch {
   /** Takes over what is known of the same place under the source's earlier options. */
   ArchiveWatch(ArchiveOptions options, @Nullable ArchiveWatch earlier) {
     this.options = options;
-    if (earlier == null || !earlier.options.url().equals(options.url())) {
-      return;
-    }
-    agreed.putAll(earlier.agreed);
-    Mirrors mirrors = Mirrors.of(options.options());
-    if (!Mirrors.of(earlier.options.options()).equals(mirrors)) {
-      agreed.replaceAll((p, before) -> Math.min(before, mirrors.followed().getLast().offsetIn(p)));
-    } else if (earlier.options.claim().equals(options.claim())) {
-      // RESUME ARCHIVE accepts whatever has been lost.
+    if (earlier != null && recall(earlier.facts())) {
       extents.putAll(earlier.extents);
       debts.putAll(earlier.debts);
-      isClaimed = earlier.isClaimed;
     }
+  }
+
+  /** Takes what still holds of some facts, and returns whether all do. */
+  boolean recall(ArchiveFacts earlier) {
+    ArchiveFacts own = facts();
+    if (!earlier.url().equals(own.url())) {
+      return false;
+    }
+    List<Mirrors.Mirror> followed = Mirrors.of(options.options()).followed();
+    boolean hasMoved = !earlier.mirrors().equals(own.mirrors());
+    earlier
+        .agreed()
+        .forEach((p, before) ->
+            agreed.merge(
+                p,
+                hasMoved ? Math.min(before, followed.getLast().offsetIn(p)) : before,
+                Math::max));
+    // RESUME ARCHIVE accepts whatever has been lost.
+    boolean holds = !hasMoved && earlier.claim().equals(own.claim());
+    isClaimed |= holds && earlier.isClaimed();
+    return holds;
+  }
+
+  ArchiveFacts facts() {
+    return new ArchiveFacts(
+        options.url(),
+        options.options().getOrDefault(Mirrors.OPTION, ""),
+        options.claim(),
+        isClaimed,
+        new TreeMap<>(agreed));
   }
 
   ArchiveOptions options() {

@@ -64,6 +64,7 @@ public final class ClusterState {
   private List<ReplicaDigest> digests;
   private StateFormat format;
   private LastDay lastDay;
+  private SortedMap<RelationId, ArchiveFacts> archives;
   private final Cuts cuts;
   private final AuditLog audit;
 
@@ -83,7 +84,8 @@ public final class ClusterState {
       List<ReplicaDigest> digests,
       @Nullable LastDay lastDay,
       Cuts.@Nullable Image cuts,
-      List<AuditEvent> audited) {}
+      List<AuditEvent> audited,
+      SortedMap<RelationId, ArchiveFacts> archives) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -95,6 +97,7 @@ public final class ClusterState {
     membership = image.membership();
     workersAhead = image.workersAhead();
     digests = image.digests();
+    archives = image.archives();
     format = image.stateFormat();
     lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
     cuts = new Cuts(Objects.requireNonNullElse(image.cuts(), Cuts.Image.EMPTY));
@@ -112,6 +115,7 @@ public final class ClusterState {
     membership = other.membership;
     workersAhead = other.workersAhead;
     digests = other.digests;
+    archives = other.archives;
     format = other.format;
     lastDay = other.lastDay;
     cuts = new Cuts(other.cuts());
@@ -143,7 +147,8 @@ public final class ClusterState {
             List.of(),
             LastDay.EMPTY,
             null,
-            List.of()));
+            List.of(),
+            new TreeMap<>()));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -167,7 +172,8 @@ public final class ClusterState {
             digests,
             lastDay,
             cuts(),
-            audited()));
+            audited(),
+            archives));
   }
 
   public ReadableEpochs history() {
@@ -185,6 +191,11 @@ public final class ClusterState {
 
   public List<AuditEvent> audited() {
     return audit.events();
+  }
+
+  /** Returns those of the last {@link CommitLogRecord.ArchivesKnown}. */
+  public SortedMap<RelationId, ArchiveFacts> archives() {
+    return archives;
   }
 
   public LastDay lastDay() {
@@ -324,6 +335,7 @@ public final class ClusterState {
         cuts.add(cut);
         cuts.retain(CutTaker.sourcesReadIn(history.newestCatalog()), history.latest().sources());
       }
+      case CommitLogRecord.ArchivesKnown(var facts) -> archives = facts;
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }

@@ -182,6 +182,9 @@ public sealed interface CommitLogRecord {
   /** Tells later leaders where the sources' logs ended together. */
   record CutTaken(Cut cut) implements CommitLogRecord {}
 
+  /** Tells later leaders all that is known of the sources' archives. */
+  record ArchivesKnown(SortedMap<RelationId, ArchiveFacts> facts) implements CommitLogRecord {}
+
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}
 }

@@ -8,6 +8,7 @@ import io.tidemark.types.ClusterVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -23,6 +24,7 @@ public final class Proposer {
   private final ClusterState proposed;
   private final Consumer<CommitLogRecord> log;
   private final Function<Placement, List<CatalogRoom.Heap>> heaps;
+  private BinaryOperator<Catalog> completion = (_, after) -> after;
 
   /** Makes one that knows of no node, and so finds room for any catalog. */
   public Proposer(ClusterState applied, Consumer<CommitLogRecord> log) {
@@ -93,6 +95,11 @@ public final class Proposer {
     }
   }
 
+  /** From now on, has a function of the catalogs before and after a decision add to its record. */
+  public void completeWith(BinaryOperator<Catalog> function) {
+    completion = function;
+  }
+
   /** Logs the next version of the newest catalog in {@link #history}. */
   public void define(Catalog next) {
     CatalogDraft draft = new CatalogDraft(proposed);
@@ -109,6 +116,13 @@ public final class Proposer {
     CatalogDraft draft = new CatalogDraft(proposed);
     decision.accept(
         new CatalogKeeper(proposed, draft, new CatalogRoom(proposed.placement(), heaps)));
+    Catalog before = proposed.history().newestCatalog();
+    if (draft.catalog().version() != before.version()) {
+      Catalog completed = completion.apply(before, draft.catalog());
+      if (completed.version() != draft.catalog().version()) {
+        draft.define(completed);
+      }
+    }
     return draft.change();
   }
 

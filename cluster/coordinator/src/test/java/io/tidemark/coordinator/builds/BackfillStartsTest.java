@@ -94,6 +94,19 @@ class BackfillStartsTest {
   }
 
   @Test
+  void noViewGetsTheStoredRowsOfAnUpsertSourceThatHasMissedRecordsSince() {
+    RelationId old = view("v", source("a", 0));
+    RelationId rested = upserts("b", "earliest", 0);
+    long read = log.ends()[0];
+    log = new Found(log.identity(), new long[] {read}, new long[] {read + 9}, 0);
+    assertThat(replace(old, true, rested).refusal()).isNull();
+
+    log = new Found(log.identity(), new long[] {read + 1}, new long[] {read + 9}, 0);
+    assertThat(replace(old, true, rested).refusal())
+        .contains("drop the source and create it again");
+  }
+
+  @Test
   void onlyAnOlderViewHasWhatCompactionMayHaveRemoved() {
     log = log.with(COMPACT);
     RelationId source = source("a", 0);

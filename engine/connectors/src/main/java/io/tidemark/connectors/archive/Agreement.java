@@ -49,13 +49,13 @@ final class Agreement {
   /**
    * Extends it to all that the source has counted, or can no longer get from the topic.
    *
-   * @throws ObjectStoreFailure a loss, if the files differ or nothing shows that they do not
+   * @throws ObjectStoreFailure if the files differ or nothing shows that they do not
    */
   void extend(ArchiveOrder order, Stretch files, RecordCopier topic) {
     long committed = order.offsets()[partition];
     long logStart = order.logStart(partition);
     long counted = Math.min(files.next, committed);
-    long needed = Math.min(files.next, Math.max(committed, logStart));
+    long needed = Math.min(files.next, order.neededBefore(partition));
     if (before >= needed) {
       return;
     } else if (difference != null) {
@@ -64,9 +64,13 @@ final class Agreement {
       return;
     }
     holdsBefore(counted);
-    if (before < needed && logStart < files.next) {
-      // The source will go from the files over to the topic there.
-      var _ = sharesRecords(order, topic, Math.max(logStart, files.first), files.next, true);
+    if (before < needed && order.logStarts().length == 0) {
+      return;
+    } else if (before < needed && logStart < files.next) {
+      // The source will go from the files over to the topic there, at the latest.
+      long from = order.mayBeThinned() ? Math.max(committed, files.next - WINDOW) : 0;
+      from = Math.max(from, Math.max(logStart, files.first));
+      var _ = sharesRecords(order, topic, from, files.next, !order.mayBeThinned());
     }
     holdsBefore(needed);
   }

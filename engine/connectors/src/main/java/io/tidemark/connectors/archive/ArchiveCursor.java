@@ -78,8 +78,11 @@ public final class ArchiveCursor {
     return piece;
   }
 
-  /** Returns whether an offset lies in the last stretch that the archive has without a hole. */
-  public boolean covers(long offset) {
+  /**
+   * Returns the first offset, at or after this one, that lies in the last stretch which the archive
+   * has without a hole, or {@link Long#MAX_VALUE}.
+   */
+  public long coveredFrom(long offset) {
     if (files == null) {
       files = new PartitionArchive(chains, partition);
     }
@@ -87,7 +90,8 @@ public final class ArchiveCursor {
       files.look(false);
     }
     ArchiveStanding.Extent extent = files.extent(Ownership.Right.NONE, 0);
-    return offset >= extent.first() && offset < extent.next();
+    long first = Math.max(offset, extent.first());
+    return first < extent.next() ? first : Long.MAX_VALUE;
   }
 
   /** Lends out the records between two offsets. */

@@ -55,8 +55,7 @@ final class PartitionSchedule {
     } else if (known == null
         || (order.logStart(partition) > known.next() && known.seenLogStart() <= known.next())) {
       return true;
-    } else if (known.agreed()
-        < Math.min(known.next(), Math.max(order.offsets()[partition], order.logStart(partition)))) {
+    } else if (known.agreed() < Math.min(known.next(), order.neededBefore(partition))) {
       return nowNanos - servedNanos >= LINGER_NANOS;
     } else if (!writes) {
       return nowNanos - servedNanos >= LOOK_NANOS;

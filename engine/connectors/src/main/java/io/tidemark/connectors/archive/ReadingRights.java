@@ -17,8 +17,18 @@ public final class ReadingRights {
    *
    * @param before see {@link Agreement#before}
    * @param refusal why that will not grow, or null if a reader may wait for it
+   * @param utmost how far it can grow as things stand
    */
-  public record Right(long before, @Nullable String refusal) {}
+  public record Right(long before, @Nullable String refusal, long utmost) {
+    /** Returns one for which a reader may wait, whatever the leader says. */
+    public Right pending() {
+      return new Right(before, null, Long.MAX_VALUE);
+    }
+
+    public boolean neverReaches(long offset) {
+      return offset >= before && (refusal != null || offset >= utmost);
+    }
+  }
 
   private ReadingRights() {}
 
@@ -37,9 +47,9 @@ public final class ReadingRights {
           && ordered.url().equals(archive.url())
           && Mirrors.of(ordered.options()).equals(Mirrors.of(archive.options()))
           && partition < order.agreed().length) {
-        return new Right(order.agreed()[partition], order.refusal());
+        return new Right(order.agreed()[partition], order.refusal(), order.neededBefore(partition));
       }
     }
-    return new Right(0, null);
+    return new Right(0, null, Long.MAX_VALUE);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One lane's way of making a batch of the rows that a poll has claimed. */
 final class ClaimedRows {
   private final FilesSource source;
+  private final BitSet columns;
   private final int[] wanted;
   private final Vector[] vectors;
   private final List<Run> runs = new ArrayList<>();
@@ -42,6 +43,7 @@ final class ClaimedRows {
 
   ClaimedRows(FilesSource source, BitSet columns) {
     this.source = source;
+    this.columns = columns;
     wanted = columns.stream().toArray();
     vectors = Batch.vectorsOf(source.source().types());
   }
@@ -63,7 +65,7 @@ final class ClaimedRows {
     }
     if (size > 0) {
       Arrays.stream(vectors).filter(each -> each.size == 0).forEach(each -> each.reset(size));
-      sink.events(new Batch(vectors, size), this::positionOf);
+      sink.events(source.lengths().cut(new Batch(vectors, size), columns), this::positionOf);
     }
   }
 

@@ -35,6 +35,7 @@ final class FileSurvey {
   private final FilesSource source;
   private final FileFolder folder;
   private final FileInspector inspector;
+  private final Compactions compactions;
   private final Executor pool;
 
   /** What the footers said that no list has taken, so that they are read once. */
@@ -58,6 +59,8 @@ final class FileSurvey {
     this.source = source;
     folder = source.folderIn(surroundings);
     inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
+    compactions =
+        new Compactions(new RowPrints(source.shape(), folder, ReadingRoom.of(surroundings)));
     pool = surroundings.pool();
   }
 
@@ -147,7 +150,9 @@ final class FileSurvey {
     fresh.keySet().removeIf(name -> gaps.of(name) != null);
 
     openAll(Set.copyOf(fresh.values()), _ -> isCounted, isOver);
-    next.finish(fresh.values().stream().map(opened::get).filter(Objects::nonNull).toList());
+    next.finish(
+        fresh.values().stream().map(opened::get).filter(Objects::nonNull).toList(),
+        (added, others) -> compactions.among(added, others, isCounted, isOver));
     fresh.values().stream()
         .filter(damaged::containsKey)
         .findFirst()

@@ -14,6 +14,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.catalog.FormerLengths;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.ReadingOption;
@@ -44,7 +45,8 @@ public record FilesSource(
     FileNames expired,
     FileNames distinct,
     boolean refusesMisfits,
-    RowShape shape)
+    RowShape shape,
+    FormerLengths lengths)
     implements SourceType {
   private static final int USUAL_PARTITIONS = 64;
   private static final int MOST_PARTITIONS = 4096;
@@ -82,7 +84,24 @@ public record FilesSource(
         new RowShape(
             source.columns(),
             defaults,
-            new ValueParser(new DecodingRules(units), Map.of(), Set.of(), false, true)));
+            new ValueParser(new DecodingRules(units), Map.of(), Set.of(), false, true)),
+        FormerLengths.of(options.optionalText(FormerLengths.OPTION).orElse(""), source.columns()));
+  }
+
+  /** Strikes the files that a source skips from its list, and returns null if that has none. */
+  public static SourceMonitor.@Nullable Amendment withoutSkipped(
+      Relation.Source source, int countersBefore) {
+    FilesSource files = of(source, new SourceOptions(source.options()));
+    FileLog log = FileLog.of(source.files(), files.partitions);
+    ListRevision next =
+        new ListRevision(files.place, files.expired, files.distinct, log.files, countersBefore);
+    IntStream.range(0, log.files.size())
+        .filter(i -> !log.files.get(i).isVoid() && files.skipped.has(log.files.get(i).name()))
+        .forEach(next::strike);
+    return next.files.equals(log.files)
+        ? null
+        : new SourceMonitor.Amendment(
+            source.withFiles(new FileLog(next.files, files.partitions).pack()), next.doubts());
   }
 
   /** Returns the monitor of a source that cannot look at its files. */

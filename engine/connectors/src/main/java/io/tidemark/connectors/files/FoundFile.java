@@ -1,5 +1,9 @@
 package io.tidemark.connectors.files;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.ValueRanges;
@@ -92,6 +96,20 @@ record FoundFile(
     return (object.bytes() <= ParquetInput.SMALL_BYTES
             || object.version().equals(like.object.version()))
         && FileColumns.valuedFolders(name()).equals(FileColumns.valuedFolders(like.name()));
+  }
+
+  /** Returns whether it has another's name, and all numbers of its folders, such as a date's. */
+  boolean hasNameOf(FoundFile other) {
+    return name().replaceAll(".*/", "").equals(other.name().replaceAll(".*/", ""))
+        && Multisets.containsOccurrences(numbersInPath(), other.numbersInPath());
+  }
+
+  private Multiset<String> numbersInPath() {
+    return HashMultiset.create(Splitter.onPattern("\\D+").omitEmptyStrings().split(name()));
+  }
+
+  long rows() {
+    return IntStream.of(groupRows).asLongStream().sum();
   }
 
   boolean mayShareRowWith(FoundFile other) {

@@ -5,11 +5,13 @@ import com.google.common.collect.ListMultimap;
 import io.tidemark.connectors.SourceMonitor.Doubt;
 import io.tidemark.connectors.files.FoundFile.Fate;
 import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a source's next list from what one look has seen, so that no row counts twice in
- * silence. A file may repeat another if it has the same contents, or if the other has left and
- * their values' ranges meet, since that is all that a compaction shows. Only the user can tell
+ * silence. A file may repeat another if it has the same contents or rows, or if the other has left
+ * and their values' ranges meet, since that is all that a compaction shows. Only the user can tell
  * more. So such a file is refused while it is new, and the views are put in doubt if it is too late
  * for that.
  */
@@ -75,8 +77,13 @@ final class ListRevision {
     missing.set(index);
   }
 
+  /** See {@link Compactions#among}. */
+  interface Repeats {
+    Map<ObjectStore.Version, String> among(List<FoundFile> fresh, List<FoundFile> listed);
+  }
+
   /** Ends the revision with the files that the list lacks. */
-  void finish(List<FileInspector.Finding> found) {
+  void finish(List<FileInspector.Finding> found, Repeats repeats) {
     ListMultimap<FoundFile.Likeness, Integer> alike = ArrayListMultimap.create();
     for (int i = 0; i < files.size(); i++) {
       alike.put(files.get(i).likeness(), i);
@@ -87,6 +94,16 @@ final class ListRevision {
     ListMultimap<String, Integer> formerly = ArrayListMultimap.create();
     missing.stream().forEach(i -> formerly.put(files.get(i).name(), i));
     int listed = files.size();
+    Map<ObjectStore.Version, String> origins =
+        repeats.among(
+            fresh.stream()
+                .map(FileInspector.Finding::file)
+                .filter(file -> !distinct.has(file.name()))
+                .toList(),
+            IntStream.range(0, listed)
+                .filter(i -> !missing.get(i) && !files.get(i).isVoid())
+                .mapToObj(files::get)
+                .toList());
     List<FileInspector.Finding> taken = new ArrayList<>();
     for (FileInspector.Finding each : fresh) {
       FoundFile file = each.file();
@@ -94,7 +111,8 @@ final class ListRevision {
       if (distinct.has(file.name())
           || !(isCopy(file, copies)
               || isOverwrite(file, formerly.get(file.name()))
-              || isRewrite(file, left))) {
+              || isRewrite(file, left)
+              || isCompaction(file, origins.get(file.object())))) {
         doubtStruck(file, copies, left);
         copies.add(files.size());
         files.add(file);
@@ -121,14 +139,26 @@ final class ListRevision {
   private boolean followsMove(FoundFile file, ListMultimap<FoundFile.Likeness, Integer> alike) {
     for (int i : alike.get(file.likeness())) {
       FoundFile known = files.get(i);
-      // A later day can have the contents of one that has expired.
-      boolean hasExpired = known.fate() == Fate.GONE && expired.has(known.name());
-      if (missing.get(i) && known.isSurely(file) && !hasExpired && !distinct.has(file.name())) {
+      if (missing.get(i)
+          && known.isSurely(file)
+          && isMove(known, file)
+          && !distinct.has(file.name())) {
         replace(i, file);
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * A later day can have the contents of an earlier one, so a move needs more evidence than those:
+   * the time of modification, which S3 does not keep, or else the name.
+   */
+  private boolean isMove(FoundFile from, FoundFile to) {
+    boolean hasItsTime = place.isFolder() && from.object().version().equals(to.object().version());
+    return hasItsTime
+        ? from.fate() != Fate.GONE || !expired.has(from.name())
+        : to.hasNameOf(from) && !expired.has(from.name());
   }
 
   /** Returns whether a file has left, and its rows, which views may have, can be in another. */
@@ -177,9 +207,20 @@ final class ListRevision {
     return isRefused;
   }
 
+  private boolean isCompaction(FoundFile file, @Nullable String origin) {
+    return origin != null
+        && refuse(
+            "%s has just the rows of other files, such as %s; if it is to take their place, as after a compaction, name either it or them in the option skip_files, and if its rows are to count too, name it in distinct_files"
+                .formatted(urlOf(file), place.urlOf(origin)));
+  }
+
   private boolean refuse(String format, FoundFile file, int rival) {
     rivalled.set(rival);
-    refusal = refusal == null ? format.formatted(urlOf(file), urlOf(files.get(rival))) : refusal;
+    return refuse(format.formatted(urlOf(file), urlOf(files.get(rival))));
+  }
+
+  private boolean refuse(String cause) {
+    refusal = refusal == null ? cause : refusal;
     return true;
   }
 

@@ -15,8 +15,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the buffers of the partitions whose logs have lost their next records, from the source's
@@ -40,10 +40,10 @@ final class ArchiveFeed {
       RelationId source, ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
 
   private record Read(
-      PartitionBuffer partition,
-      long offset,
-      long grantedBytes,
-      CompletableFuture<Optional<Piece>> piece) {}
+      PartitionBuffer partition, long offset, long grantedBytes, CompletableFuture<Answer> piece) {}
+
+  /** The records at an offset, or else the next offset at which the archive has all. */
+  private record Answer(@Nullable Piece piece, long coveredFrom) {}
 
   private final Archive archive;
   private final Partitions partitions;
@@ -116,14 +116,18 @@ final class ArchiveFeed {
       long enough = Math.min(partition.archiveEnd, partition.limit);
       boolean isThinned = partition.isThinned;
       ReadingRights.Right right = rightTo(partition);
-      boolean isRefused = offset >= right.before() && right.refusal() != null;
-      CompletableFuture<Optional<Piece>> piece =
+      // The broker has been asked again, and has nothing before where the archive begins.
+      long from = isThinned && partition.unarchivedAt == offset ? partition.archivedFrom : offset;
+      CompletableFuture<Answer> piece =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
-                  return isThinned && (isRefused || !cursor.covers(offset))
-                      ? Optional.empty()
-                      : Optional.of(cursor.read(offset, enough, bytes, right));
+                  if (isThinned && right.neverReaches(from)) {
+                    return new Answer(null, Long.MAX_VALUE);
+                  }
+                  long covered = isThinned ? cursor.coveredFrom(from) : from;
+                  return new Answer(
+                      covered == from ? cursor.read(from, enough, bytes, right) : null, covered);
                 } finally {
                   // Here, since a reader that is closed takes no more steps.
                   budget.fetched.giveBack(bytes);
@@ -140,7 +144,7 @@ final class ArchiveFeed {
         ReadingRights.of(archive.node).to(archive.source, archive.options, partition.index);
     return partition.trouble != null && clock.nanos() - partition.troubleNanos > OUTDATED_NANOS
         ? right
-        : new ReadingRights.Right(right.before(), null);
+        : right.pending();
   }
 
   private void take(Read read) {
@@ -150,10 +154,12 @@ final class ArchiveFeed {
       return;
     }
     try {
-      Piece piece = ObjectStoreFailure.resultOf(read.piece).orElse(null);
+      Answer answer = ObjectStoreFailure.resultOf(read.piece);
+      Piece piece = answer.piece;
       if (piece == null) {
         partition.archiveEnd = 0;
         partition.unarchivedAt = read.offset;
+        partition.archivedFrom = answer.coveredFrom;
         partition.trouble = null;
         return;
       }

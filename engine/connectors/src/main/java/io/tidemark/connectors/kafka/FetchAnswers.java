@@ -103,6 +103,7 @@ final class FetchAnswers {
   private final Partitions partitions;
   private final FetchBudget budget;
   private final GapRule gapRule;
+  private final boolean hasArchive;
   private final Map<Integer, Integer> damagedFetches = new HashMap<>();
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private volatile long[] wholeBefore = {};
@@ -120,6 +121,7 @@ final class FetchAnswers {
     this.partitions = partitions;
     this.budget = budget;
     this.gapRule = gapRule;
+    this.hasArchive = hasArchive;
     ranges = new RangeCheck(link, partitions, this::isCurrent, hasArchive);
     leaderEpochs = new LeaderEpochCheck(link, partitions, this::isCurrent);
   }
@@ -293,9 +295,16 @@ final class FetchAnswers {
       if (fetched == null) {
         return Next.GO_ON;
       }
-      if (fillsGaps
-          && partition.unarchivedAt != asked.offset()
-          && fetched.hasGapFrom(asked.offset())) {
+      boolean hasAsked = partition.unarchivedAt == asked.offset();
+      boolean turnsToArchive = !hasAsked && wantsArchive(asked, fetched);
+      if (hasAsked && fillsGaps && !fetched.all().isEmpty()) {
+        // The rest may have gaps too, which the archive can fill.
+        requireWhole(asked, fetched);
+        FetchedBatches early = fetched.before(partition.archivedFrom);
+        turnsToArchive = early.all().isEmpty();
+        fetched = turnsToArchive ? fetched : early;
+      }
+      if (turnsToArchive) {
         synchronized (partitions) {
           partition.turnToArchive(
               fetched.all().getLast().nextOffset(), data.lastStableOffset(), true);
@@ -355,6 +364,20 @@ final class FetchAnswers {
     }
   }
 
+  /** A live reader waits for its archive only at a gap at which it would otherwise stop. */
+  private boolean wantsArchive(Asked asked, FetchedBatches fetched) {
+    return hasArchive
+        && (fillsGaps
+            ? fetched.hasGapFrom(asked.offset())
+            : gapRule.hasGap(asked, fetched) || lacksNeeded(asked, fetched));
+  }
+
+  private boolean lacksNeeded(Asked asked, FetchedBatches fetched) {
+    long[] ends = wholeBefore;
+    return asked.index() < ends.length
+        && fetched.hasGapBetween(asked.offset(), ends[asked.index()]);
+  }
+
   /**
    * Returns whether batches with a gap may be read. If not, they are fetched again later. A reader
    * that stays behind meets new gaps all the time. It waits at the first, and passes the others on
@@ -407,9 +430,7 @@ final class FetchAnswers {
   }
 
   private void requireWhole(Asked asked, FetchedBatches fetched) throws UnreadableLog {
-    long[] ends = wholeBefore;
-    int index = asked.partition().index;
-    if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
+    if (lacksNeeded(asked, fetched)) {
       throw new UnreadableLog(
           SourceFailure.Kind.HISTORY_GONE,
           "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard'). %s"

@@ -31,7 +31,6 @@ import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.source.Mirrors;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
-import io.tidemark.runtime.Clock;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -208,8 +207,12 @@ public record KafkaSource(
     return new TopicAddress(seeds, topic, login, mirrors);
   }
 
-  public SchemaSurvey survey(Clock clock) {
-    return format.survey(topic, clock);
+  public SchemaSurvey survey(Surroundings surroundings) {
+    // It has to read events as a backfill does, or it would mark what that has read rightly.
+    if (archive != null) {
+      format.fallBackOn(new ArchivedSchemas(archive, surroundings));
+    }
+    return format.survey(topic, surroundings.clock());
   }
 
   /** See {@link RenamedFields#noteIn}. */

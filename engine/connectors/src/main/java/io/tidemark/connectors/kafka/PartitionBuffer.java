@@ -83,6 +83,9 @@ public final class PartitionBuffer {
   /** The fetch offset at which the archive was found to have nothing for a thinned log, or -1. */
   long unarchivedAt = -1;
 
+  /** From where after that the archive has all records, or {@link Long#MAX_VALUE}. */
+  long archivedFrom = Long.MAX_VALUE;
+
   final Continuity continuity = new Continuity();
   final Drought drought = new Drought();
   final TailPrint print = new TailPrint();

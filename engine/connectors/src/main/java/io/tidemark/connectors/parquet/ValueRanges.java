@@ -6,8 +6,10 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.parquet.column.statistics.Statistics;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,34 @@ public record ValueRanges(ImmutableLongArray triples) {
       range.accept(fitted.values[1]);
     }
     return range.getCount() == 0 ? null : range;
+  }
+
+  /** One end of a column's range. */
+  public record End(long column, boolean isUpper, long value) {}
+
+  public List<End> ends() {
+    return IntStream.range(0, triples.length())
+        .filter(i -> i % 3 > 0)
+        .mapToObj(i -> new End(triples.get(i - i % 3), i % 3 == 2, triples.get(i)))
+        .toList();
+  }
+
+  /**
+   * Returns whether some column's range has room for so many values, as an id's or a time's has.
+   */
+  public boolean spans(long values) {
+    return IntStream.iterate(0, i -> i < triples.length(), i -> i + 3)
+        .anyMatch(i -> (double) triples.get(i + 2) - triples.get(i + 1) + 1 >= values);
+  }
+
+  /** Returns false if it is certain that no value of the file lies at or beyond an end. */
+  public boolean reaches(End end) {
+    for (int i = 0; i < triples.length(); i += 3) {
+      if (triples.get(i) == end.column) {
+        return end.isUpper ? triples.get(i + 2) >= end.value : triples.get(i + 1) <= end.value;
+      }
+    }
+    return true;
   }
 
   /** Returns false if it is certain that no row of the one file equals a row of the other. */

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Notes which schemas some records name, and copies those to a shelf. One thread uses it at a time.
@@ -15,6 +16,9 @@ public final class NamedSchemas {
   private final SchemaShelf shelf;
   private final Set<Framed.SchemaId> noted = new HashSet<>();
   private final Set<Framed.SchemaId> shelved = new HashSet<>();
+
+  /** The subjects of those, until their versions have been copied too. */
+  private final Set<String> subjects = new HashSet<>();
 
   public NamedSchemas(SchemaRegistry registry, String format, SchemaShelf shelf) {
     this.registry = registry;
@@ -32,11 +36,13 @@ public final class NamedSchemas {
   public void copyNoted() {
     for (Framed.SchemaId id : noted) {
       try {
-        if (shelf.find(id.toName()) == null) {
+        SchemaShelf.Copy copy = shelf.find(id.toName());
+        if (copy == null) {
           SchemaSearch.Texts texts = registry.schema(id, format);
-          shelf.keep(
-              id.toName(), new SchemaShelf.Copy(texts.format(), texts.inOrder(), texts.subject()));
+          copy = new SchemaShelf.Copy(texts.format(), texts.inOrder(), texts.subject());
+          shelf.keep(id.toName(), copy);
         }
+        subjects.add(copy.subject());
         shelved.add(id);
       } catch (SchemaSearch.NotFound _) {
         // The source has rejected those records, or a replay will wait for the schema and say so.
@@ -45,5 +51,18 @@ public final class NamedSchemas {
       }
     }
     noted.clear();
+    subjects.removeIf(this::copyVersions);
+  }
+
+  /** Returns false if the registry fails. Records do not wait for that, as their readers do not. */
+  private boolean copyVersions(String subject) {
+    SubjectVersions versions = new SubjectVersions(registry, subject, format);
+    try {
+      var _ = versions.given();
+    } catch (CompletionException | IllegalStateException | JacksonException _) {
+      return false;
+    }
+    new KeptSchemas(shelf).keepVersions(subject, format, versions.byNumber());
+    return true;
   }
 }

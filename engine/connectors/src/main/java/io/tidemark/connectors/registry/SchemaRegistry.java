@@ -40,7 +40,7 @@ public final class SchemaRegistry {
   private final boolean rejectsUnknown;
   private final WebService service;
   private final List<String> login;
-  private volatile @Nullable SchemaShelf shelf;
+  private volatile @Nullable KeptSchemas kept;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
@@ -70,21 +70,41 @@ public final class SchemaRegistry {
 
   /** Blocks. It follows the references only of a schema of the given format. */
   SchemaSearch.Texts schema(Framed.SchemaId id, String format) {
+    KeptSchemas copies = kept;
+    SchemaSearch.Texts copy = copies == null ? null : copies.find(id);
+    SchemaSearch.Texts given;
     try {
-      return new SchemaSearch(this, topic, id).run(format, checksContexts);
+      given = new SchemaSearch(this, topic, id).run(format, checksContexts);
     } catch (SchemaSearch.NotFound | CompletionException | IllegalStateException e) {
-      SchemaShelf copies = shelf;
-      SchemaShelf.Copy copy = copies == null ? null : copies.find(id.toName());
       if (copy == null) {
         throw e;
       }
-      return new SchemaSearch.Texts(copy.format(), copy.texts(), copy.subject());
+      return copy;
     }
+    if (copy == null || KeptSchemas.areAlike(copy.inOrder(), given.inOrder())) {
+      return given;
+    } else if (!mayBeOfTopic(given, copy.subject(), format)) {
+      return copy;
+    }
+    throw new IllegalStateException(
+        "it gives another schema for that id than the archive has kept, and events may be of either; give the registry its former ids back, or set the option registry to one that has them");
   }
 
-  /** From now on, looks on a shelf for the schemas that the registry does not give. */
+  /** Ids are handed out across subjects, so one that is used again is mostly another topic's. */
+  private boolean mayBeOfTopic(SchemaSearch.Texts schema, String subject, String format) {
+    List<List<String>> versions = new SubjectVersions(this, subject, format).given().texts();
+    return schema.format().equalsIgnoreCase(format)
+        && (versions.isEmpty()
+            || versions.stream().anyMatch(each -> KeptSchemas.areAlike(each, schema.inOrder())));
+  }
+
+  /** From now on, goes by a shelf too, for the schemas that the registry has lost or replaced. */
   public void fallBackOn(SchemaShelf copies) {
-    shelf = copies;
+    kept = kept == null ? new KeptSchemas(copies) : kept;
+  }
+
+  @Nullable KeptSchemas kept() {
+    return kept;
   }
 
   /** Fails if the registry cannot be asked. */

@@ -8,6 +8,8 @@ public interface SchemaShelf {
   /** Returns null if it has none of that name. */
   @Nullable Copy find(String name);
 
+  List<String> names();
+
   void keep(String name, Copy copy);
 
   /** A schema's text, after those of all the schemas that it refers to. It is stored. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -19,6 +20,8 @@ final class SubjectVersions {
   private final Map<Integer, List<String>> byNumber = new HashMap<>();
   private JsonNode latest = MissingNode.getInstance();
   private Versions known = Versions.NONE;
+  private Versions completed = Versions.NONE;
+  private @Nullable Versions completedFrom;
   private Kind kind = Kind.LOOK_UP;
 
   SubjectVersions(SchemaRegistry registry, String subject, String format) {
@@ -27,8 +30,25 @@ final class SubjectVersions {
     this.format = format;
   }
 
-  /** Fails unless the registry gives the versions, or says that it has none. */
+  /** Returns those that are {@link #given}, with the lost ones that the registry's shelf has. */
   Versions ask() {
+    Versions given = given();
+    KeptSchemas kept = registry.kept();
+    if (kept != null && !given.equals(completedFrom)) {
+      List<List<String>> all = kept.withLostVersions(subject, format, given.texts());
+      completed = new Versions(all, given.areAll() && all.equals(given.texts()));
+      completedFrom = given;
+    }
+    return kept == null ? given : completed;
+  }
+
+  /** Returns the numbered ones among those that were last {@link #given}. */
+  Map<Integer, List<String>> byNumber() {
+    return byNumber;
+  }
+
+  /** Fails unless the registry gives the versions, or says that it has none. */
+  Versions given() {
     String prefix = SchemaSearch.versionsOf(subject);
     JsonNode newest = registry.bodyIfItExists(kind, prefix + "latest");
     kind = Kind.POLL;

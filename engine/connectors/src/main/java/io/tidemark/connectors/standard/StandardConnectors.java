@@ -51,6 +51,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The connectors that come with the engine. Safe from any thread. */
 public final class StandardConnectors implements Connectors, AutoCloseable {
@@ -131,11 +132,21 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   }
 
   @Override
+  public SourceMonitor.@Nullable Amendment amendment(Relation.Source source, int countersBefore) {
+    try {
+      return FilePlace.isReadBy(source) ? FilesSource.withoutSkipped(source, countersBefore) : null;
+    } catch (SqlException _) {
+      // It lacks a secret since a restore. The change that gives that back comes here again.
+      return null;
+    }
+  }
+
+  @Override
   public SchemaSurvey survey(Relation.Source source) {
     return SecretOptions.missingFrom(source.options()).isEmpty()
             && !SlotOptions.areIn(source)
             && typeOf(source) instanceof KafkaSource kafka
-        ? kafka.survey(surroundings.clock())
+        ? kafka.survey(surroundings)
         : Connectors.super.survey(source);
   }
 

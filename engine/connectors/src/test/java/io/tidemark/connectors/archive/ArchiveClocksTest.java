@@ -114,6 +114,7 @@ class ArchiveClocksTest implements ArchivedTopic {
         none,
         null,
         true,
+        false,
         nowMillis + days * DAY_MILLIS);
   }
 

@@ -48,6 +48,10 @@ public record FilePlace(Map<String, String> store, String name) {
     return new FilePlace(store, isNamed ? url.substring(slash + 1) : "");
   }
 
+  public boolean isFolder() {
+    return urlOf(name).startsWith("file:");
+  }
+
   /** Returns the URL of one of the store's objects. */
   public String urlOf(String object) {
     String url = requireNonNull(store.get(BackupDefinition.URL));

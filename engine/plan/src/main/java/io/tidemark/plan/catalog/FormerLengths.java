@@ -53,7 +53,7 @@ public record FormerLengths(List<Length> all) {
       if (type.kind() == SqlType.Kind.VARCHAR
           && type.precision() != SqlType.ANY
           && !type.equals(wider.get(column).type())
-          && "kafka".equals(options.get("connector"))) {
+          && ("kafka".equals(options.get("connector")) || FilePlace.isReadBy(source))) {
         options.merge(
             OPTION, (column + 1) + ":" + type.precision(), (some, more) -> some + ", " + more);
       }

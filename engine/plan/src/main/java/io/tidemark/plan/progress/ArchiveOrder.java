@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param agreed see {@link ArchiveStanding.Extent}
  * @param refusal why those offsets may never grow, or null
  * @param mayCollect false while a backfill may need what has expired
+ * @param mayBeThinned whether the source is to go on in a topic that may be compacted
  * @param agreedMillis the time on which the cluster's clocks agree
  */
 public record ArchiveOrder(
@@ -30,6 +31,7 @@ public record ArchiveOrder(
     long[] agreed,
     @Nullable String refusal,
     boolean mayCollect,
+    boolean mayBeThinned,
     long agreedMillis) {
   /** Tells the source from all others, also from itself in a restored copy. */
   public long writer() {
@@ -44,6 +46,11 @@ public record ArchiveOrder(
   /** Returns the time by which files expire. No single clock that is ahead deletes any. */
   public long earliestMillis(long ownMillis) {
     return Math.min(agreedMillis, ownMillis);
+  }
+
+  /** Returns up to where the source has counted a partition, or may not get it from the topic. */
+  public long neededBefore(int partition) {
+    return mayBeThinned ? Long.MAX_VALUE : Math.max(offsets[partition], logStart(partition));
   }
 
   /** Returns 0 if that is not known. */

@@ -73,6 +73,12 @@ public final class FakeRegistry implements AutoCloseable {
     versions.clear();
   }
 
+  /** Gives a schema's id to another, as a registry does that has lost its data. */
+  void reuseId(String formerText, String schemaText) {
+    schemas.set(schemas.indexOf(formerText), schemaText);
+    versions.clear();
+  }
+
   /** Makes a schema the latest version of a subject, unless it is one of its versions. */
   public void addVersion(String subject, String schemaText) {
     versions

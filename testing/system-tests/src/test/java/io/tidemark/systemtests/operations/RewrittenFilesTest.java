@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No row of a folder counts twice in silence, whatever becomes of its files. */
 @Timeout(600)
@@ -66,21 +68,21 @@ class RewrittenFilesTest {
     Path folder = begin("merged");
     run(sql, "CREATE MATERIALIZED VIEW merged_rows AS SELECT id FROM merged");
     run(sql, "CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM merged_rows");
-    writeIds(folder.resolve("all.parquet"), 0, 200);
+    writeIds(folder.resolve("all.parquet"), 0, 201);
     look("merged");
     Files.delete(folder.resolve("old/0.parquet"));
     Files.delete(folder.resolve("old/1.parquet"));
     // It starts after the look, and so needs no mark.
     run(sql, totals("remaining WITH (history = 'available')", "merged"));
-    assertThat(run(sql, "TABLE remaining")).isEqualTo(totalsOf(200));
+    assertThat(run(sql, "TABLE remaining")).isEqualTo(totalsOf(201));
     assertFails(sql, "TABLE merged_totals", "55000", "all.parquet may have brought its rows");
     assertFails(sql, "TABLE above", "55000", "old/0.parquet has been deleted");
 
     run(sql, "ALTER SOURCE merged SET (skip_files = 'old/*')");
     rebuild("merged");
     run(sql, "CREATE OR REPLACE MATERIALIZED VIEW merged_rows AS SELECT id FROM merged");
-    assertBothCount("merged", 200);
-    assertThat(run(sql, "TABLE above")).isEqualTo("200");
+    assertBothCount("merged", 201);
+    assertThat(run(sql, "TABLE above")).isEqualTo("201");
   }
 
   @Test
@@ -93,7 +95,6 @@ class RewrittenFilesTest {
     assertRefused("overwritten", "all.parquet may have rows of");
     assertThat(run(sql, "TABLE overwritten_totals")).isEqualTo(totalsOf(200));
     run(sql, "ALTER SOURCE overwritten SET (skip_files = 'old/*')");
-    look("overwritten");
     assertFails(sql, "TABLE overwritten_totals", "55000", "which its source now skips");
     rebuild("overwritten");
     assertBothCount("overwritten", 200);
@@ -137,12 +138,13 @@ class RewrittenFilesTest {
   @Test
   void aCopyIsRefusedUntilItsOriginalGoesOrTheUserWantsBoth() throws Exception {
     Path folder = begin("copied");
-    Files.copy(folder.resolve("old/0.parquet"), folder.resolve("moved.parquet"));
-    assertRefused("copied", "moved.parquet may be a copy of");
+    Path moved = Files.createDirectory(folder.resolve("done")).resolve("0.parquet");
+    Files.copy(folder.resolve("old/0.parquet"), moved);
+    assertRefused("copied", "done/0.parquet may be a copy of");
     Files.delete(folder.resolve("old/0.parquet"));
     assertBothCount("copied", 200);
 
-    Files.copy(folder.resolve("moved.parquet"), folder.resolve("twin.parquet"));
+    Files.copy(moved, folder.resolve("twin.parquet"));
     run(sql, source("unread", "id bigint", folder));
     assertRefused("unread", "twin.parquet may be a copy of");
     run(sql, "ALTER SOURCE copied SET (distinct_files = 'twin.parquet')");
@@ -278,6 +280,117 @@ class RewrittenFilesTest {
     Files.move(aside, folder, StandardCopyOption.REPLACE_EXISTING);
     run(sql, totals("mounted WITH (history = 'available')", "unsound"));
     assertThat(run(sql, "TABLE mounted")).isEqualTo(totalsOf(30_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dated, fees-01.parquet, fees-02.parquet, ''",
+    "foldered, 01/fees.parquet, 02/fees.parquet, ''",
+    "declared, mon/fees.parquet, tue/fees.parquet, *"
+  })
+  void theNextDaysFileIsNoMoveThoughItHasTheSameContents(
+      String source, String first, String next, String expired) throws Exception {
+    Path folder = dir.resolve(source);
+    Path old = writeIds(folder.resolve(first), 0, 100);
+    run(sql, source(source, "id bigint", folder));
+    run(sql, "ALTER SOURCE %s SET (expired_files = '%s')".formatted(source, expired));
+    run(sql, totals(source + "_totals", source));
+    writeIds(folder.resolve(next), 0, 100);
+    Files.delete(old);
+    assertRefused(source, "if its rows are to count too, name it in distinct_files");
+
+    run(sql, "ALTER SOURCE %s SET (distinct_files = '%s')".formatted(source, next));
+    look(source);
+    assertThat(run(sql, "TABLE %s_totals".formatted(source))).startsWith("200 ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"whole, 1, true", "split, 3, true", "early, 1, false"})
+  void aCompactionIsRefusedWhileItsInputsAreStillThere(String source, int parts, boolean hasView)
+      throws Exception {
+    Path folder = dir.resolve(source);
+    for (int part = 0; part < 4; part++) {
+      writeIds(
+          folder.resolve("old/%d.parquet".formatted(part)), part * 10_000L, (part + 1) * 10_000L);
+    }
+    run(sql, source(source, "id bigint, note text", folder));
+    if (hasView) {
+      run(sql, totals(source + "_totals", source));
+    }
+    for (int part = 0; part < parts; part++) {
+      write(
+          folder.resolve("merged/%d.parquet".formatted(part)),
+          "FROM '%s/old/*.parquet' WHERE id %% %d = %d ORDER BY note"
+              .formatted(folder, parts, part),
+          ", COMPRESSION zstd");
+    }
+    assertRefused(source, "merged/0.parquet has just the rows of other files");
+    if (hasView) {
+      assertThat(run(sql, "TABLE %s_totals".formatted(source))).isEqualTo(totalsOf(40_000));
+    }
+
+    run(
+        sql,
+        "ALTER SOURCE %s SET (skip_files = '%s/*')"
+            .formatted(source, parts > 1 ? "merged" : "old"));
+    rebuild(source);
+    assertBothCount(source, 40_000);
+  }
+
+  @Test
+  void filesThatOnlyOverlapAreReadAndACompactionOfAFewAmongThemIsNot() throws Exception {
+    Path folder = dir.resolve("mixed");
+    String part = "SELECT range AS id, range %% 7 AS shop FROM range(3000) WHERE range %% 30 = %d";
+    for (int number = 0; number < 29; number++) {
+      write(folder.resolve(number + ".parquet"), part.formatted(number == 1 ? 29 : number), "");
+    }
+    run(sql, source("mixed", "id bigint", folder));
+    run(sql, totals("mixed_totals", "mixed"));
+    run(sql, source("narrow", "shop bigint", folder));
+    run(sql, "CREATE MATERIALIZED VIEW shops AS SELECT count(*) FROM narrow");
+    write(folder.resolve("late.parquet"), part.formatted(1), "");
+    assertBothCount("mixed", 3000);
+    await(sql, "TABLE shops", "3000");
+
+    write(folder.resolve("both.parquet"), part.formatted(3) + " OR range % 30 = 8", "");
+    assertRefused("mixed", "both.parquet has just the rows of other files");
+    run(sql, "ALTER SOURCE mixed SET (distinct_files = 'both.parquet')");
+    look("mixed");
+    assertThat(run(sql, "TABLE mixed_totals")).startsWith("3200 ");
+  }
+
+  @Test
+  void noSkippedRowIsServedOnceTheStatementHasReturned() throws Exception {
+    Path folder = begin("prompt");
+    // No look can succeed.
+    Path aside = Files.move(folder, dir.resolve("prompt_aside"));
+    run(sql, "ALTER SOURCE prompt SET (skip_files = 'old/1.parquet')");
+    assertFails(sql, "TABLE prompt_totals", "55000", "which its source now skips");
+
+    Files.move(aside, folder);
+    rebuild("prompt");
+    assertBothCount("prompt", 100);
+  }
+
+  @Test
+  void oldAndNewViewsAgreeAfterAColumnIsWidened() throws Exception {
+    Path folder = dir.resolve("widened");
+    write(
+        folder.resolve("0.parquet"),
+        "FROM (VALUES (5, 'ab '), (5000000000, 'ab     ')) t(cents, code)",
+        "");
+    run(sql, source("widened", "code varchar(3)", folder));
+    String view =
+        "CREATE MATERIALIZED VIEW %s AS SELECT code || '|' || sum(cents) FROM widened GROUP BY code";
+    run(sql, "CREATE MATERIALIZED VIEW widened_count AS SELECT count(*) FROM widened");
+    run(sql, "ALTER SOURCE widened ADD COLUMN cents integer");
+    run(sql, view.formatted("narrowly"));
+    run(sql, "ALTER SOURCE widened ALTER COLUMN cents TYPE bigint");
+    run(sql, "ALTER SOURCE widened ALTER COLUMN code TYPE varchar(30)");
+    run(sql, view.formatted("widely"));
+
+    assertThat(run(sql, "TABLE narrowly")).isEqualTo("ab |5000000005");
+    assertThat(run(sql, "TABLE widely")).isEqualTo("ab |5000000005");
   }
 
   /** Makes a source of two files, and its view. */
