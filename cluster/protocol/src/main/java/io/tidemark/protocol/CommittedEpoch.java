@@ -192,7 +192,7 @@ public record CommittedEpoch(
         .flatMap(source ->
             source.views().keySet().stream().filter(view -> source.ofView(view) < source.micros()))
         .distinct()
-        .filter(id -> !hasWorkLeft(id))
+        .filter(this::isWhole)
         .filter(id ->
             catalog.find(id).orElse(null) instanceof Relation.View view
                 && !view.building()
@@ -212,6 +212,12 @@ public record CommittedEpoch(
     return errors.stream()
         .filter(error -> error.view().equals(view) && !(error instanceof Skewed.Unaligned))
         .anyMatch(error -> error.passes() || error.blocks());
+  }
+
+  /** Returns whether it has neither that, nor half a transaction of a source that stands still. */
+  public boolean isWhole(RelationId view) {
+    return !hasWorkLeft(view)
+        && RelationStatus.all(HalfApplied.class, errors).noneMatch(half -> half.view().equals(view));
   }
 
   /** Returns how far a new view has read each partition of a source, if it has begun to. */

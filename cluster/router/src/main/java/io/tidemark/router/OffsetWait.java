@@ -32,7 +32,7 @@ final class OffsetWait {
   private final WakeUp wakeUp;
   private final Loop loop;
   private final Clock clock;
-  private final long startedNanos;
+  
   private final AwaitedSource awaited;
   private final int partition;
   private final long offset;
@@ -40,10 +40,7 @@ final class OffsetWait {
   private long awaitedGeneration;
   private long awaitedNanos;
 
-  /** When the call was made by the leader's clock, since this node's may be wrong. */
-  private long calledMillis = Long.MIN_VALUE;
-
-  private long lastCommitMillis = Long.MIN_VALUE;
+  
 
   /** The source's watermark once it had read the event. */
   private @Nullable Long dueMicros;
@@ -61,8 +58,8 @@ final class OffsetWait {
     this.wakeUp = wakeUp;
     this.loop = loop;
     this.clock = clock;
-    this.startedNanos = clock.nanos() - age.toNanos();
-    awaited = new AwaitedSource(source);
+    
+    awaited = new AwaitedSource(source, clock.nanos() - age.toNanos());
     this.partition = partition;
     this.offset = offset;
   }
@@ -90,7 +87,7 @@ final class OffsetWait {
           SqlState.WRONG_OBJECT_TYPE,
           "source \"%s\" reads PostgreSQL; use wait_for_lsn()".formatted(source));
     }
-    placeCall(epoch);
+    
     if (!epoch.contains(read.id(), partition, offset)) {
       requireRunning(read, epoch);
       return false;
@@ -120,7 +117,7 @@ final class OffsetWait {
     // A partition that is found meanwhile holds the watermark back.
     long expected = watermark.expectedMicros();
     dueMicros = Math.min(expected, requireNonNullElse(dueMicros, expected));
-    if (doubt == null && now.sightedMillis() > calledMillis && watermark.dueMicros() >= dueMicros) {
+    if (doubt == null && awaited.wasCalledBefore(now.sightedMillis()) && watermark.dueMicros() >= dueMicros) {
       return watermark.micros() >= dueMicros;
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {
@@ -135,21 +132,11 @@ final class OffsetWait {
   /** An epoch that began before the call may not know of a RESUME that came before it. */
   private void requireRunning(Relation.Source source, EpochSnapshot epoch) {
     String stopped = epoch.committed().stoppedSources().get(source.id());
-    if (stopped != null && epoch.committed().timeMicros() / 1000 > calledMillis) {
+    if (stopped != null && awaited.wasCalledBefore(epoch.committed().timeMicros() / 1000)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped before that offset: %s"
               .formatted(source.name(), SourceFailure.fromStored(stopped).message()));
     }
-  }
-
-  /**
-   * An epoch's way here makes the call seem earlier, so the quickest counts until a clock falls.
-   */
-  private void placeCall(EpochSnapshot epoch) {
-    long commitMillis = epoch.committed().wallMillis();
-    long millis = commitMillis + Math.ceilDiv(startedNanos - epoch.heardNanos(), 1_000_000);
-    calledMillis = commitMillis < lastCommitMillis ? millis : Math.max(calledMillis, millis);
-    lastCommitMillis = commitMillis;
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.catalog.SecretOptions;
+import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.progress.SlotState;
@@ -25,17 +27,17 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
   private static final Duration FOR_FIRST_SLOT = Duration.ofSeconds(10);
 
   /** Completes once later queries see all transactions before a position. Cancel it to stop. */
-  CompletableFuture<Void> forLsn(String name, long lsn) {
-    AwaitedSource awaited = new AwaitedSource(name);
+  CompletableFuture<Void> forLsn(AwaitedSource awaited, long lsn) {
     return await(epoch -> {
       Relation.Source source = awaited.in(epoch);
       if (!SlotOptions.areIn(source)) {
         throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a PostgreSQL source".formatted(name));
+            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a PostgreSQL source".formatted(source.name()));
       }
-      // What it has read may be of another server than the position.
+      // What it has read may be of another server than the position, as after a failover.
       requireRunning(source, epoch);
-      return isVisible(source, lsn, epoch.committed());
+      return isVisible(source, lsn, epoch.committed())
+          && awaited.wasCalledBefore(requireNonNull(epoch.sources().get(source.id())).sightedMillis());
     });
   }
 
@@ -67,8 +69,11 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
               || !SlotOptions.areIn(source)
               || source.paused()) {
             return true;
-          }
-          requireRunning(source, epoch);
+ }
+ requireRunning(source, epoch);
+ SecretOptions.missingFrom(source.options()).ifPresent(reason -> {
+   throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" cannot take its snapshot yet: %s".formatted(source.name(), reason));
+ });
           return isVisible(
               source,
               SlotState.of(epoch.sources().get(id)).tables().values().stream()

@@ -19,15 +19,12 @@ import org.junit.jupiter.api.Test;
 class SlotWaitsTest {
   private static final RelationId SHOP = new RelationId(1000);
   private static final Relation.Source SOURCE =
-      SlotOptions.copiedAgain(
-          new Relation.Source(
+      new Relation.Source(
               SHOP,
               RelationHeader.inPublic("shop"),
               List.of(),
               List.of(),
-              Map.of("connector", "postgres"),
-              false),
-          "owner");
+              Map.of("connector", "postgres", "snapshot_number", "2"), false);
   private static final SlotState STATE =
       SlotState.FIRST.with().snapshot(2).lsn(100).shift(500).build();
   private static final CommittedEpoch WHOLE =
@@ -48,6 +45,13 @@ class SlotWaitsTest {
     assertThat(SlotWaits.isVisible(SOURCE, 90, showing(2, 590))).isTrue();
     assertThat(SlotWaits.isVisible(SOURCE, 91, showing(2, 590))).isFalse();
     assertThat(showing(2, 590).shownOffsets(SHOP)).containsExactly(590);
+  }
+
+  @Test
+  void aRelationIsNotWholeWhileItsSourceStandsInsideATransaction() {
+    RelationId view = new RelationId(1001);
+    assertThat(WHOLE.isWhole(view)).isTrue();
+    assertThat(WHOLE.withErrors(List.of(new HalfApplied(view, SHOP, 590, 2, 0, null, false))).isWhole(view)).isFalse();
   }
 
   @Test

@@ -89,6 +89,29 @@ class BackupSimulationTest extends BackupStory {
   }
 
   @Test
+  void aFullStoreIsFreedOfThePointsThatHavePassedKeep() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    outgrowAllBases();
+    var objects = backups.store.objects();
+    int most = objects.size();
+    backups.store.beforeEachCall(name -> {
+      if (name.contains("/") && !objects.containsKey(name) && objects.size() >= most) {
+        throw new ObjectStoreFailure("no space is left", true);
+      }
+    });
+    pay(1, 20);
+    assertThat(payments.query(STATE)).containsExactly("unreachable f");
+
+    define("ALTER BACKUP b SET (keep = '5 seconds')");
+    pay(1, 30);
+
+    assertThat(payments.query(STATE)).containsExactly("running t");
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(3);
+  }
+
+  @Test
   void oldObjectsGoUnlessARestoreNeedsThem() {
     define(Backups.create("30 seconds"));
     pay(1, 10);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Deletes what is older than a backup's {@code keep}. A manifest first gives the old points up, and
  * only then are the restores' leases read. A restore takes its lease first, and then reads the
  * newest manifest. So one of the two always sees the other.
+ *
+ * <p>A full store takes no such manifest. So while uploads fail, the old points go without one, and a
+ * restore of one of them that has only just begun fails.
  */
 final class BackupCollector {
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
@@ -37,6 +40,7 @@ final class BackupCollector {
   private long passedNanos;
   private long passedNumber;
   private @Nullable Point proposed;
+ private long passedOldest;
   private @Nullable String error;
   private volatile boolean isClosed;
 
@@ -59,9 +63,10 @@ final class BackupCollector {
 
   /**
    * Takes this cluster's last manifest, and returns a later point that could be its oldest, if any.
+   *
+   * @param isStuck whether no manifest could be written of late
    */
-  @Nullable Point step(BackupManifest last) {
-    Point oldest = last.oldest();
+  @Nullable Point step(BackupManifest last, boolean isStuck) {
     if (pass != null && pass.isDone()) {
       try {
         proposed = ObjectStoreFailure.resultOf(pass);
@@ -71,10 +76,14 @@ final class BackupCollector {
       }
       pass = null;
     }
+    Point listed = last.oldest();
+    Point later = proposed != null && listed != null && proposed.number() > listed.number() ? proposed : null;
+    Point oldest = isStuck && later != null ? later : listed;
     if (pass == null
         && oldest != null
-        && last.number() > passedNumber
+        && (last.number() > passedNumber || oldest.number() > passedOldest)
         && context.nanos() - passedNanos >= pauseNanos) {
+      passedOldest = oldest.number();
       passedNanos = context.nanos();
       passedNumber = last.number();
       pass =
@@ -82,9 +91,7 @@ final class BackupCollector {
               .thenComposeAsync(this::deleteBefore, context.pool())
               .thenApplyAsync(_ -> oldestToKeep(last, oldest), context.pool());
     }
-    return proposed != null && oldest != null && proposed.number() > oldest.number()
-        ? proposed
-        : null;
+    return later;
   }
 
   private long firstKept(Point oldest) {

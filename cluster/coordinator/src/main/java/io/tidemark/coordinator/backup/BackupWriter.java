@@ -91,7 +91,7 @@ final class BackupWriter {
     try {
       if (rounds != null) {
         long before = rounds.last().number();
-        rounds.step(served, catalog, collector.step(rounds.last()));
+        rounds.step(served, catalog, collector.step(rounds.last(), error != null));
         known = rounds.last();
         error = known.number() > before ? null : error;
         audit(rounds);

@@ -85,7 +85,7 @@ public final class WatermarkPlanner {
     Catalog catalog = state.history().catalogOf(epoch);
     if (!(catalog.find(id).orElse(null) instanceof Relation.View view)
         || catalog.suspended().containsKey(id)
-        || epoch.hasWorkLeft(id)) {
+        || !epoch.isWhole(id)) {
       return Watermark.NONE;
     }
     WatermarkProgress progress = epoch.watermarkOf(source);

@@ -144,7 +144,7 @@ public final class Resumptions {
       Relation.Source changed =
           switch (step.ddl()) {
             case Statement.ReconnectSource change -> change.source();
-            case Statement.WidenColumns change -> change.source();
+            case Statement.WidenColumns(Relation.Source wider, _, _, _) -> wider;
             case Statement.AddColumns(Relation.Source wider, _) -> wider;
             default -> source;
           };

@@ -124,7 +124,7 @@ public record SourceChecks(
     return switch (ddl) {
       case Statement.Create(Relation.Source source, _, _) -> source;
       case Statement.AddColumns(Relation.Source source, _) -> source;
-      case Statement.WidenColumns change -> change.source();
+      case Statement.WidenColumns(Relation.Source source, _, _, _) -> source;
       case Statement.ReconnectSource change -> change.source();
       case Statement.Create(Relation.View view, _, _) when view.isSink() -> view;
       case Statement.AlterSink change -> change.altered();

@@ -45,10 +45,20 @@ final class ChangeRows {
     try {
       TextFormat.parse(types[column], text, start, length, columns[column]);
     } catch (SqlException e) {
-      throw Queries.refusal(
-          "a value of PostgreSQL's does not fit column \"%s\" of table \"%s\": %s"
-              .formatted(table.columns().get(column).name(), table.name(), e.getMessage()));
+      throw misfit(column, e.getMessage());
     }
+    // Release 0.6.0 has taken snapshots of wider columns, and SQL cuts a long value's last spaces.
+    if (types[column].kind() == SqlType.Kind.VARCHAR
+        && !types[column].isPadded()
+        && ((BytesVector) columns[column]).lengths[size()] < length) {
+      throw misfit(column, "it is too long");
+    }
+  }
+
+  private SqlException misfit(int column, @Nullable String cause) {
+    return Queries.refusal(
+        "a value of PostgreSQL's does not fit column \"%s\" of table \"%s\": %s; change it there first"
+            .formatted(table.columns().get(column).name(), table.name(), cause));
   }
 
   /** Ends a row. The columns that have got no value are NULL, unless they are to keep theirs. */

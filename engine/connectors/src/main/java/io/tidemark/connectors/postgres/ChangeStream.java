@@ -1,5 +1,8 @@
 package io.tidemark.connectors.postgres;
 
+import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
@@ -47,8 +50,10 @@ final class ChangeStream {
   private final Map<Long, RowLayout> layouts = new HashMap<>();
   private final SortedMap<RelationId, String> refused;
   private final SlotState start;
-  private final List<Handoff.Chunk> unchecked = new ArrayList<>();
-  private final LongVector uncheckedXids = new LongVector();
+  private final Deque<Unchecked> unchecked = new ArrayDeque<>();
+
+ /** The transactions that have begun since the last chunk. */
+ private IntStream.Builder xids = IntStream.builder();
   private long uncheckedBytes;
 
   /** What the stretch that is sent again must end with, and what it has ended with so far. */
@@ -69,8 +74,10 @@ final class ChangeStream {
   private int rows;
   private long bytes;
 
+  private record Unchecked(Handoff.Chunk chunk, int[] xids) {}
+
   ChangeStream(
-      SlotState start,
+ SlotState start,
       long confirmedLsn,
       List<Relation.SourceTable> copied,
       NewTables newTables,
@@ -114,6 +121,11 @@ final class ChangeStream {
     return !unchecked.isEmpty();
   }
 
+  /** Returns whether the server has shown that it has the transactions which were delivered. */
+  boolean isLevel() {
+    return isLevel;
+  }
+
   boolean isInTransaction() {
     return open != null;
   }
@@ -141,7 +153,7 @@ final class ChangeStream {
     open = commit;
     messages = 0;
     if (isLevel) {
-      uncheckedXids.add(commit.xid());
+      xids.add(commit.xid());
     }
   }
 
@@ -241,7 +253,8 @@ final class ChangeStream {
   private void addChunk(List<FollowedTable> from, SlotState state) {
     List<ChangeRows> batches =
         from.stream().flatMap(each -> Stream.ofNullable(each.takeRows())).toList();
-    unchecked.add(new Handoff.Chunk(batches, bytes, state));
+    unchecked.add(new Unchecked(new Handoff.Chunk(batches, bytes, state), xids.build().toArray()));
+ xids = IntStream.builder();
     uncheckedBytes += bytes;
     sealed = state;
     rows = 0;
@@ -289,27 +302,24 @@ final class ChangeStream {
     movedValues.hideUntil(outcome.copied().since());
   }
 
-  /** Hands the chunks on, unless the catalog shows a change that they lack, or may yet show one. */
+  /** Hands each chunk on, unless the catalog shows a change that it lacks, or may yet show one. */
   void check() throws SQLException {
     IntPredicate isVisible = catalog.visibleTransactions();
     checkTables();
     if (!doubts.isEmpty()) {
       return;
     }
-    for (int i = 0; i < uncheckedXids.size; i++) {
-      if (!isVisible.test((int) uncheckedXids.values[i])) {
-        return;
-      }
+    while (!unchecked.isEmpty()
+        && IntStream.of(unchecked.element().xids).allMatch(isVisible)
+        && movedValues.areDurable(requireNonNull(unchecked.element().chunk.after()))) {
+      Handoff.Chunk chunk = unchecked.remove().chunk;
+      uncheckedBytes -= chunk.bytes();
+      handoff.addChanges(chunk);
     }
-    uncheckedXids.clear();
-    unchecked.forEach(handoff::addChanges);
-    unchecked.clear();
-    uncheckedBytes = 0;
   }
 
   void checkTables() throws SQLException {
-    Map<Long, UpstreamTable> found =
-        tables.isEmpty() ? Map.of() : catalog.tables(tablesByOid.keySet());
+    UpstreamCatalog.Survey found = catalog.survey(tables.stream().map(each -> each.copied.marks()).toList());
     for (FollowedTable each : tables) {
       CopiedTable now = each.review.review(each.copied, lsn, found, catalog);
       if (now.isInDoubt() && !each.copied.isInDoubt()) {

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.postgres;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -35,6 +38,17 @@ final class Crew implements AutoCloseable {
       threads.add(Thread.ofPlatform().daemon().name(name).start(task));
     }
     return task;
+  }
+
+  static boolean endsWithin(Future<?> work, Duration time) throws InterruptedException {
+    try {
+      work.get(time.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException _) {
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
   }
 
   /** Returns the result of some work, or throws what that has. */

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -40,8 +42,8 @@ final class FollowedTable {
 
   /** Finds the large values that a change of key has left out. */
   interface Lender {
-    /** Adds them to the next row, given the condition that picks it upstream. */
-    void lend(FollowedTable table, String condition, int[] columns, UpstreamCommit commit)
+    /** Adds them to the next row, given the text of each column of its key, by name. */
+ void lend(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
         throws SQLException, InterruptedException;
   }
 
@@ -102,7 +104,8 @@ final class FollowedTable {
       rows().addTruncation();
       return;
     }
-    follow(requireNonNull(current));
+    Wire.requireWhole(message.limit() > Wire.CUT_CHANGE_BYTES, table);
+ follow(requireNonNull(current));
     byte[] text = message.array();
     byte first = message.position(1 + Integer.BYTES).get();
     if (first != 'N') {
@@ -221,7 +224,7 @@ final class FollowedTable {
     }
     if (kept != null && moves) {
       // The old row lies in another shard.
-      lender.lend(this, conditionOfKey(text), kept.stream().toArray(), commit);
+      lender.lend(this, textOfKey(text), kept.stream().toArray(), commit);
     }
     into.endRow(moves ? null : kept);
   }
@@ -233,15 +236,12 @@ final class FollowedTable {
     rows().addValue(column, text, start, length);
   }
 
-  private String conditionOfKey(byte[] text) {
-    StringJoiner condition = new StringJoiner(" AND ");
+  private Map<String, String> textOfKey(byte[] text) {
+ Map<String, String> values = new HashMap<>();
     for (int column : key) {
       int at = positions[column];
-      condition.add(
-          Queries.identifier(table.columns().get(column).name())
-              + " = "
-              + Queries.literal(new String(text, after.starts[at], after.lengths[at], UTF_8)));
+      values.put(table.columns().get(column).name(), new String(text, after.starts[at], after.lengths[at], UTF_8));
     }
-    return condition.toString();
+    return values;
   }
 }

@@ -1,5 +1,10 @@
 package io.tidemark.connectors.postgres;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
 import java.sql.Connection;
@@ -15,13 +20,16 @@ import org.postgresql.copy.CopyOut;
  */
 final class MovedValues implements FollowedTable.Lender {
   private final UpstreamCatalog catalog;
-  private long exactFrom;
+  private final Map<Long, List<UpstreamCatalog.Equality>> equalities = new HashMap<>();
+ private long exactFrom;
+ private long flushedLsn;
   private long bytes;
   private @Nullable UpstreamCommit visible;
 
   MovedValues(UpstreamCatalog catalog, long exactFrom) {
     this.catalog = catalog;
     this.exactFrom = exactFrom;
+ flushedLsn = exactFrom;
   }
 
   /** See {@link SlotState#exactFrom}. */
@@ -33,18 +41,54 @@ final class MovedValues implements FollowedTable.Lender {
     exactFrom = Math.max(exactFrom, lsn);
   }
 
+  /**
+   * Returns whether all that it had read in a state is on the server's disk. A query also sees
+   * commits that are not, and after a crash the stream would never take their values back.
+   */
+  boolean areDurable(SlotState state) throws SQLException {
+    if (state.exactFrom() > flushedLsn) {
+      flushedLsn = UpstreamServer.flushedLsn(catalog.connection());
+    }
+    return state.exactFrom() <= flushedLsn;
+  }
+
   /** Returns how much it has read. */
   long bytes() {
     return bytes;
   }
 
   @Override
-  public void lend(FollowedTable table, String condition, int[] columns, UpstreamCommit commit)
+  public void lend(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
       throws SQLException, InterruptedException {
     while (!commit.equals(visible) && !catalog.visibleTransactions().test(commit.xid())) {
       Thread.sleep(1);
     }
     visible = commit;
+    try {
+      fetch(table, key, columns, commit);
+    } catch (SQLException e) {
+      if (Queries.passes(e)) {
+        throw e;
+      }
+      throw Queries.refusal(
+          "the large values of a row of table \"%s\" whose key has changed cannot be read: %s; give PostgreSQL's table REPLICA IDENTITY FULL"
+              .formatted(table.table.name(), Queries.reasonOf(e)));
+    }
+  }
+
+  private String conditionOf(long oid, Map<String, String> key) throws SQLException {
+    if (!equalities.containsKey(oid)) {
+      equalities.put(oid, catalog.equalitiesOf(oid));
+    }
+    List<UpstreamCatalog.Equality> all = requireNonNull(equalities.get(oid));
+    if (!key.keySet().equals(all.stream().map(UpstreamCatalog.Equality::column).collect(Collectors.toSet()))) {
+      throw Queries.refusal("a primary key has changed in PostgreSQL");
+    }
+    return all.stream().map(each -> each.with(requireNonNull(key.get(each.column())))).collect(Collectors.joining(" AND "));
+  }
+
+  private void fetch(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
+      throws SQLException {
     Connection connection = catalog.connection();
     long oid = table.copied.marks().oid();
     CopyOut lines =
@@ -62,10 +106,11 @@ final class MovedValues implements FollowedTable.Lender {
                                 row -> row.getString(1),
                                 oid)
                             .getFirst(),
-                        condition));
+                        conditionOf(oid, key)));
     boolean isExact = false;
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
-      bytes += line.length;
+      Wire.requireWhole(line[line.length - 1] == '\n', table.table);
+ bytes += line.length;
       isExact = line[0] == 't';
       CopyLines.addValues(line, 2, columns, table.rows());
     }

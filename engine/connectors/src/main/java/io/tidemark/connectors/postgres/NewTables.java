@@ -32,7 +32,7 @@ final class NewTables implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NewTables.class);
 
   /** Beyond this the stream waits for the copy. */
-  private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private static final int CHANGE_OVERHEAD_BYTES = 112;
 
@@ -102,7 +102,8 @@ final class NewTables implements AutoCloseable {
       var _ = slot.take(millis);
       Slot.Exported snapshot = Slot.create(exporter, slot.options().slot(), true);
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
-      return new Outcome(table, copy.copy(copy.prepare(table, oid), state.events(), isNew), null);
+      TableCopy.Prepared prepared = copy.prepare(table, oid, state.tables().get(table.id()), _ -> false);
+ return new Outcome(table, copy.copy(prepared, state.events(), isNew), null);
     } catch (SqlException e) {
       return new Outcome(table, null, e.getMessage());
     } catch (SQLException e) {

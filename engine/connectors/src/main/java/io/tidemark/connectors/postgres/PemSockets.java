@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import java.sql.SQLException;
+import com.google.common.net.InetAddresses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SourceOptions;
@@ -29,7 +31,8 @@ import org.postgresql.ssl.WrappedFactory;
  * Makes the driver's TLS sockets from a source's options, which hold PEM text and name no files.
  */
 public final class PemSockets extends WrappedFactory {
-  private static final String AUTHORITIES = "ssl_ca";
+  private static final String MODE = "ssl_mode";
+ private static final String AUTHORITIES = "ssl_ca";
   private static final String CERTIFICATE = "ssl_certificate";
   private static final String KEY = "ssl_key";
 
@@ -40,11 +43,13 @@ public final class PemSockets extends WrappedFactory {
     factory = context.getSocketFactory();
   }
 
-  static void configure(SourceOptions options, Properties login) {
-    PGProperty.SSL_MODE.set(
-        login,
-        options.choice(
-            "ssl_mode", "prefer", "disable", "allow", "require", "verify-ca", "verify-full"));
+  /** Beyond this machine, whoever answers must by default prove that it is the host. */
+  static void configure(SourceOptions options, String host, Properties login) {
+    boolean isLocal =
+        host.equalsIgnoreCase("localhost")
+            || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+    String mode = options.choice(MODE, "verify-full", "verify-ca", "require", "prefer", "allow", "disable");
+    PGProperty.SSL_MODE.set(login, isLocal && options.optionalText(MODE).isEmpty() ? "prefer" : mode);
     PGProperty.SSL_FACTORY.set(login, PemSockets.class.getName());
     options.optionalText(AUTHORITIES).ifPresent(pem -> login.setProperty(AUTHORITIES, pem));
     options
@@ -59,6 +64,13 @@ public final class PemSockets extends WrappedFactory {
       throw SourceOptions.error(
           "ssl_ca and ssl_certificate must be certificates in PEM format, and ssl_key an unencrypted PKCS #8 key");
     }
+  }
+
+  /** Returns what to add to the report of a failure to connect. */
+  static String hintFor(SQLException failure) {
+    return String.valueOf(failure.getMessage()).matches("(?s).*(SSL|hostnameverifier).*")
+        ? " (ssl_ca names the server's authority, and ssl_mode says how much is checked)"
+        : "";
   }
 
   /** As in libpq, authorities that are given are always checked. Null stands for the JDK's. */

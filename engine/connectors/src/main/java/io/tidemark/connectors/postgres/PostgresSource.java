@@ -26,16 +26,19 @@ public final class PostgresSource {
   /** For how long a short query may go unanswered. */
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** The text of values must not depend on the server's or the login's defaults. */
+  /** Neither the text of values nor the time for a copy may depend on the server's or the login's defaults. */
   private static final String SETTINGS =
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 3;
       SET bytea_output = 'hex'; SET search_path = pg_catalog; SET row_security = off;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
-      SET default_transaction_isolation = 'read committed'; SET jit = off\
+      SET default_transaction_isolation = 'read committed'; SET jit = off;
+      SET array_nulls = on;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout')\
       """;
 
-  final String name;
+  final Relation.Source definition;
+ final String name;
   final String publication;
   final SlotOptions slot;
   private final String url;
@@ -47,7 +50,8 @@ public final class PostgresSource {
       throw SourceOptions.error(
           "a PostgreSQL source has no columns: leave them out, and CREATE TABLE ... FROM SOURCE");
     }
-    name = source.name();
+    definition = source;
+ name = source.name();
     slot = SlotOptions.of(source);
     SourceOptions options = new SourceOptions(SlotOptions.written(source.options()));
     var _ = options.text("connector");
@@ -71,7 +75,7 @@ public final class PostgresSource {
     PGProperty.PASSWORD.set(login, options.optionalText("password").orElse(""));
     PGProperty.GSS_ENC_MODE.set(login, "disable");
     PGProperty.JAAS_LOGIN.set(login, false);
-    PemSockets.configure(options, login);
+    PemSockets.configure(options, host, login);
     PGProperty.TCP_KEEP_ALIVE.set(login, true);
     PGProperty.CONNECT_TIMEOUT.set(login, 5);
     PGProperty.SOCKET_TIMEOUT.set(login, (int) PATIENCE.toSeconds());
@@ -127,6 +131,10 @@ public final class PostgresSource {
     }
   }
 
+  boolean isSpare(Relation.SourceTable table, int column) {
+    return SlotOptions.isSpare(definition, table.id(), column);
+  }
+
   Connection connect() throws SQLException {
     Properties properties = (Properties) login.clone();
     PGProperty.APPLICATION_NAME.set(properties, "tidemark");
@@ -145,7 +153,8 @@ public final class PostgresSource {
   private Connection open(Properties properties) throws SQLException {
     Connection connection = requireNonNull(new Driver().connect(url, properties));
     try {
-      Queries.run(connection, SETTINGS);
+      Wire.guard(connection);
+ Queries.run(connection, SETTINGS);
       return connection;
     } catch (SQLException e) {
       connection.close();
@@ -156,6 +165,6 @@ public final class PostgresSource {
   private SqlException failure(SQLException cause) {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "source \"%s\" cannot use its database: %s".formatted(name, Queries.reasonOf(cause)));
+        "source \"%s\" cannot use its database: %s%s".formatted(name, Queries.reasonOf(cause), PemSockets.hintFor(cause)));
   }
 }

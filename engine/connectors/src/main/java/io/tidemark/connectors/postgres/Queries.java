@@ -59,12 +59,12 @@ final class Queries {
   }
 
   /**
-   * Returns whether a failure is one of the connection, of a restart, or of a race for a lock or a
+   * Returns whether a failure is one of the connection, of a restart, of a passing shortage, or of a race for a lock or a
    * slot.
    */
   static boolean passes(SQLException failure) {
     String state = failure.getSQLState();
-    return state == null || state.matches("08...|57...|40...|55P03|42710");
+    return state == null || state.matches("08...|53[12]00|57...|40...|55P03|42710");
   }
 
   /** Returns whether a value is at fault, such as one that has no form in UTF-8. */

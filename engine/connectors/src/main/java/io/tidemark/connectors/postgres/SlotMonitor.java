@@ -1,5 +1,6 @@
 package io.tidemark.connectors.postgres;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.Relation;
@@ -14,17 +15,24 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps asking PostgreSQL where its log ends. The reader finds out which server that is. */
+/**
+ * Keeps asking PostgreSQL where its log ends. That says something of the tables only once the server
+ * is known to have their history, which its slot shows: no reader confirms a position to another.
+ */
 public final class SlotMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SlotMonitor.class);
   private static final Duration BETWEEN_RELEASES = Duration.ofSeconds(2);
   private static final Duration LONGEST_RELEASE = Duration.ofHours(1);
+
+  /** The size of the log's pages is a multiple of this. */
+  private static final int PAGE_BYTES = 1024;
 
   private final Relation.Source source;
   private final Clock clock;
   private final SlotKeeper keeper = new SlotKeeper();
   private final Crew crew = new Crew("postgres-monitor");
   private volatile Finding latest;
+  private volatile @Nullable Sighting sighting;
   private volatile long seenLsn;
 
   public SlotMonitor(Relation.Source source, Clock clock) {
@@ -41,8 +49,9 @@ public final class SlotMonitor implements SourceMonitor {
     PostgresSource upstream = new PostgresSource(source);
     while (true) {
       try (Connection connection = crew.keep(upstream.connect())) {
-        while (true) {
-          latest = ask(connection);
+ Server server = new Server(connection);
+ while (true) {
+ latest = server.ask();
           Thread.sleep(ROUND.minusNanos(Math.floorMod(clock.nanos(), ROUND.toNanos())));
         }
       } catch (SQLException e) {
@@ -52,15 +61,59 @@ public final class SlotMonitor implements SourceMonitor {
     }
   }
 
-  private Finding ask(Connection connection) throws SQLException {
-    SlotState read = keeper.committed();
-    long askedMillis = clock.wallMillis();
-    long lsn = UpstreamServer.flushedLsn(connection);
-    seenLsn = lsn;
-    return lsn < read.lsn()
-        ? new Unreachable("the server's log ends before what was read")
-        : new Found(
-            SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
+  /** What one connection reaches. It cannot go back in its history while that lasts. */
+  private final class Server {
+    private final Connection connection;
+    private final SlotOptions options = SlotOptions.of(source);
+
+    /** How far the tables had come when that was first known here, or else 0. */
+    private long historyLsn;
+
+    private boolean hasHistory;
+    private long nudgedLsn;
+
+    Server(Connection connection) {
+      this.connection = connection;
+    }
+
+    Finding ask() throws SQLException {
+      SlotState read = keeper.committed();
+      long askedMillis = clock.wallMillis();
+      long lsn = UpstreamServer.flushedLsn(connection);
+      completeRecordAt(lsn);
+      seenLsn = lsn;
+      if (lsn < read.lsn()) {
+        return new Unreachable("the server's log ends before what was read");
+      }
+      if (hasHistoryOf(read)) {
+        sighting = new Sighting(SlotOptions.CONNECTOR, 1, askedMillis);
+      }
+      return new Found(SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
+    }
+
+    private boolean hasHistoryOf(SlotState read) throws SQLException {
+      if (!hasHistory && options.owner() != null && read.snapshot() == options.snapshot()) {
+        historyLsn = historyLsn == 0 ? read.lsn() : historyLsn;
+        hasHistory = new Slot(connection, options).isPast(historyLsn - 1);
+      }
+      return hasHistory;
+    }
+
+    /**
+     * Beside an open transaction, the log on disk can end with a page, inside a record. No slot gets
+     * there until something commits, so this does.
+     */
+    private void completeRecordAt(long lsn) throws SQLException {
+      if (lsn % PAGE_BYTES == 0 && lsn == seenLsn && lsn != nudgedLsn) {
+        nudgedLsn = lsn;
+        Queries.run(connection, "SELECT pg_current_xact_id()");
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Sighting sighting() {
+    return sighting;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.postgres;
 
+import io.tidemark.plan.source.WayOn;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceReader;
@@ -101,9 +102,9 @@ public final class SlotReader implements SourceReader {
       } catch (SQLException e) {
         doubts = Set.of();
         if (Queries.isOfData(e)) {
-          return stop(own, "PostgreSQL cannot send a value: " + Queries.reasonOf(e));
-        }
-        note(own, null, e);
+          return stop(own, "PostgreSQL cannot send a value: " + Queries.reasonOf(e) + "; change it there first");
+ }
+ note(own, null, e);
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Source {} cannot read its slot", source.name, e);
         note(own, null, e);
@@ -116,8 +117,7 @@ public final class SlotReader implements SourceReader {
   private boolean stop(Crew own, @Nullable String cause) {
     note(
         own,
-        "%s. To copy its tables anew, run ALTER SOURCE %s RESUME WITH (snapshot = 'again')"
-            .formatted(cause, source.name),
+        cause + ". " + WayOn.byNewSnapshot(source.definition.qualifiedName()),
         null);
     own.close();
     return false;

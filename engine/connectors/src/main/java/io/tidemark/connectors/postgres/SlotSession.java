@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Callable;
 import com.google.common.collect.Maps;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotOrders;
@@ -89,8 +91,8 @@ final class SlotSession {
       if (isNew) {
         slot.drop();
         onReady.run();
-        state =
-            copyAll(state, server, Slot.create(replication, source.slot.slot(), false), catalog);
+        SlotState old = state;
+ state = watching(control, () -> copyAll(old, server, Slot.create(replication, source.slot.slot(), false)));
       }
       long confirmedLsn = slot.confirmedUpTo(state.lsn());
       state = TableReview.atStart(state, copiedIn(state), doubts, catalog);
@@ -98,6 +100,20 @@ final class SlotSession {
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, state));
       return stream(state, confirmedLsn, millis, replication, catalog, onReady);
     }
+  }
+
+  /** Does work that may rightly wait for long, and fails once the server no longer answers. */
+  private <T> T watching(Connection control, Callable<T> work) throws SQLException, InterruptedException {
+    Future<T> result = crew.start(work);
+    try {
+      while (!Crew.endsWithin(result, Duration.ofNanos(QUIET_NANOS))) {
+        Queries.run(control, "SELECT");
+      }
+    } catch (SQLException e) {
+      crew.endOthers();
+      throw e;
+    }
+    return Crew.resultOf(result);
   }
 
   private SlotState withoutDroppedTables(SlotState state) {
@@ -109,14 +125,13 @@ final class SlotSession {
 
   /** Copies the tables that have had rows, under the snapshot of a new slot. */
   private SlotState copyAll(
-      SlotState old, UpstreamServer server, Slot.Exported snapshot, UpstreamCatalog catalog)
-      throws SQLException, InterruptedException {
+      SlotState old, UpstreamServer server, Slot.Exported snapshot) throws SQLException, InterruptedException {
     SortedMap<RelationId, CopiedTable> copied = new TreeMap<>();
     try (Connection lead = crew.keep(source.connect())) {
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
       List<TableCopy.Prepared> all = new ArrayList<>();
       for (Relation.SourceTable table : copiedIn(old)) {
-        all.add(copy.prepare(table, catalog.oidOf(table)));
+        all.add(copy.prepare(table, copy.catalog().oidOf(table), old.tables().get(table.id()), column -> source.isSpare(table, column)));
       }
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, old.withIsTorn(!all.isEmpty())));
       for (TableCopy.Prepared table : all) {
@@ -128,6 +143,8 @@ final class SlotSession {
         .snapshot(source.slot.snapshot())
         .server(server.identity())
         .lsn(snapshot.lsn())
+ // No transaction is like this, so an older copy's slot that begins earlier is refused.
+ .last(new SlotState.UpstreamCommit(snapshot.lsn() - 1, 0, 0))
         // The offset rises, so that a wait can tell the new rows from the old.
         .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
         .events(old.events())
@@ -213,7 +230,7 @@ final class SlotSession {
           changes.check();
           checkedNanos = nowNanos;
         }
-        confirm(stream, checks);
+        confirm(stream, changes.isLevel(), checks);
         nowNanos = clock.nanos();
         dueNanos = nowNanos + CHECK_NANOS;
       } else if (message == null) {
@@ -222,11 +239,15 @@ final class SlotSession {
     }
   }
 
-  /** A status also keeps the server from giving up on a reader that has no room. */
-  private void confirm(PGReplicationStream stream, boolean evenIfSame) throws SQLException {
+  /**
+   * A status also keeps the server from giving up on a reader that has no room.
+   *
+   * @param isLevel until then, the slot's position is all that can show the server to be an older copy
+   */
+  private void confirm(PGReplicationStream stream, boolean isLevel, boolean evenIfSame) throws SQLException {
     SlotState committed = orders.get().committed();
     boolean isNews =
-        committed.snapshot() == source.slot.snapshot()
+        isLevel && committed.snapshot() == source.slot.snapshot()
             && committed.lsn() > stream.getLastFlushedLSN().asLong();
     if (isNews) {
       stream.setFlushedLSN(LogSequenceNumber.valueOf(committed.lsn()));

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.TableMarks;
@@ -47,10 +49,16 @@ final class TableCopy {
   /** A table that is locked against DDL, and that has been found fit to copy. */
   record Prepared(Relation.SourceTable table, String name, long pages, TableMarks marks) {}
 
-  Prepared prepare(Relation.SourceTable table, long oid) throws SQLException {
-    UpstreamCatalog catalog = new UpstreamCatalog(lead, source.publication);
+  /** Returns the catalog as the snapshot has it. */
+  UpstreamCatalog catalog() {
+    return new UpstreamCatalog(lead, source.publication);
+  }
+
+  /** Takes the columns that may become NULL, besides those that the table's last copy lacked. */
+  Prepared prepare(Relation.SourceTable table, long oid, @Nullable CopiedTable last, IntPredicate isSpare) throws SQLException {
+    UpstreamCatalog catalog = catalog();
     UpstreamTable upstream = catalog.table(oid, table);
-    TableMarks marks = upstream.marksFor(table, catalog);
+    TableMarks marks = upstream.marksFor(table, isSpare.or(column -> last != null && last.marks().numbers().get(column) == 0), catalog);
     Queries.run(lead, "LOCK TABLE ONLY " + upstream.name() + " IN ACCESS SHARE MODE");
     // To an older snapshot, a table that has since been rewritten looks empty.
     if (Queries.number(lead, "SELECT pg_relation_filenode(?::regclass)", upstream.name())
@@ -122,7 +130,8 @@ final class TableCopy {
     ChangeRows rows = new ChangeRows(table.table);
     long bytes = 0;
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
-      CopyLines.addValues(line, 0, columns, rows);
+      Wire.requireWhole(line[line.length - 1] == '\n', table.table);
+ CopyLines.addValues(line, 0, columns, rows);
       rows.endRow(null);
       bytes += line.length + Vector.ROW_BYTES * (columns.length + 4);
       if (rows.size() >= Handoff.CHUNK_ROWS || bytes >= Handoff.CHUNK_BYTES) {

@@ -45,8 +45,7 @@ final class TableReview {
       UpstreamCatalog catalog)
       throws SQLException {
     SortedMap<RelationId, CopiedTable> tables = new TreeMap<>(state.tables());
-    Map<Long, UpstreamTable> found =
-        catalog.tables(tables.values().stream().map(each -> each.marks().oid()).toList());
+    UpstreamCatalog.Survey found = catalog.survey(tables.values().stream().map(CopiedTable::marks).toList());
     for (Relation.SourceTable table : copied) {
       CopiedTable before = requireNonNull(tables.get(table.id()));
       if (doubts.contains(table.id())) {
@@ -67,16 +66,17 @@ final class TableReview {
 
   /** Returns how a copy stands once the stream has reached a position, or throws why it stops. */
   CopiedTable review(
-      CopiedTable copied, long lsn, Map<Long, UpstreamTable> found, UpstreamCatalog catalog)
+      CopiedTable copied, long lsn, UpstreamCatalog.Survey found, UpstreamCatalog catalog)
       throws SQLException {
     TableMarks before = copied.marks();
-    UpstreamTable upstream = found.get(before.oid());
+    UpstreamTable upstream = found.tables().get(before.oid());
     if (upstream == null) {
       throw Queries.refusal(
           "PostgreSQL's table %s.%s was dropped"
               .formatted(table.upstreamSchema(), table.upstreamName()));
     }
-    UpstreamCatalog.TypeParts parts = catalog.partsOf(before.types());
+    upstream.requireNoNamesake(table, catalog);
+ UpstreamCatalog.TypeParts parts = requireNonNull(found.parts().get(before.types()));
     TableMarks now = upstream.marksAfter(before, table, parts);
     boolean hasNewLabels = now.labelCount() > before.labelCount();
     boolean usesNewLabel =

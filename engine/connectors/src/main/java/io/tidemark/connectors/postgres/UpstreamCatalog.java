@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import io.tidemark.plan.catalog.QualifiedName;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,7 +29,7 @@ record UpstreamCatalog(Connection connection, String publication) {
   /** It is one statement, so that all it says is of one moment. */
   private static final String TABLES =
       """
-      SELECT c.oid, c.oid::regclass::text AS name, c.relfilenode, c.reltoastrelid, c.relnatts,
+      SELECT c.oid, c.oid::regclass::text AS name, s.nspname, c.relname, c.relfilenode, c.reltoastrelid, c.relnatts,
         k.oid AS key, k.conkey::int[] AS key_columns, p.oid || '/' || p.xmin AS publication, p.pubviaroot,
         array_remove(ARRAY[CASE WHEN p.puballtables THEN 'all' END, 'table ' || r.oid,
           (SELECT 'schema ' || n.oid || '/' || coalesce(d.xmin::text, '') FROM pg_publication_namespace n
@@ -50,6 +52,7 @@ record UpstreamCatalog(Connection connection, String publication) {
         a.attnum, a.attname, a.atttypid, a.atttypmod, a.xmin::text::bigint AS version, a.attgenerated <> '' AS generated,
         (SELECT typname FROM pg_type WHERE oid = a.atttypid) AS type
       FROM pg_class c
+        JOIN pg_namespace s ON s.oid = c.relnamespace
         JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
         LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
         LEFT JOIN pg_publication p ON p.pubname = ?
@@ -58,22 +61,52 @@ record UpstreamCatalog(Connection connection, String publication) {
       ORDER BY c.oid, a.attnum\
       """;
 
-  /** The fields and the labels, with their versions and the oldest first, within some types. */
+  /** The fields and the labels, with their versions and the oldest first, within each numbered set of types. */
   private static final String PARTS =
       """
-      WITH RECURSIVE within(type) AS (
-        SELECT unnest(?::oid[])
+      WITH RECURSIVE within(number, type) AS (
+        SELECT * FROM unnest(?::int[], ?::oid[])
         UNION
-        SELECT part FROM within JOIN pg_type t ON t.oid = within.type, LATERAL (
+        SELECT number, part FROM within JOIN pg_type t ON t.oid = within.type, LATERAL (
           SELECT t.typbasetype UNION ALL SELECT t.typelem
           UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
           UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts(part)
         WHERE part >= 16384)
-      SELECT ARRAY(SELECT type || ' ' || e.enumlabel FROM within JOIN pg_enum e ON e.enumtypid = type ORDER BY e.oid),
-        ARRAY(SELECT e.oid || ' ' || e.xmin FROM within JOIN pg_enum e ON e.enumtypid = type ORDER BY e.oid),
-        ARRAY(SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod) FROM within JOIN pg_type t ON t.oid = within.type
-          JOIN pg_attribute ON attrelid = t.typrelid AND attnum > 0 ORDER BY 1)\
+      SELECT ARRAY(SELECT enumtypid || ' ' || enumlabel FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid),
+        ARRAY(SELECT oid || ' ' || xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY oid),
+        ARRAY(SELECT concat_ws(' ', attrelid, attnum, atttypid, atttypmod) FROM pg_type t
+          JOIN pg_attribute ON attrelid = t.typrelid AND attnum > 0 WHERE t.oid = ANY (types) ORDER BY 1)
+      FROM (SELECT number, array_agg(type) AS types FROM within GROUP BY number) sets
+      ORDER BY number\
       """;
+
+  /**
+   * For each column of a key: the equality that its index has, and the type on which that works.
+   * Neither need be on the search path.
+   */
+  private static final String EQUALITIES =
+      """
+      SELECT a.attname, 'OPERATOR(' || o.oprnamespace::regnamespace || '.' || o.oprname || ')',
+        format_type(CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.oid END, -1)
+      FROM pg_index i CROSS JOIN LATERAL unnest(i.indkey::int2[], i.indclass::oid[]) k(attnum, class)
+        JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum
+        JOIN pg_type t ON t.oid = a.atttypid
+        JOIN pg_opclass c ON c.oid = k.class
+        JOIN pg_amop m ON m.amopfamily = c.opcfamily AND m.amopstrategy = 3
+          AND m.amoplefttype = c.opcintype AND m.amoprighttype = c.opcintype
+        JOIN pg_operator o ON o.oid = m.amopopr
+      WHERE i.indrelid = ?::oid AND i.indisprimary\
+      """;
+
+  /** How a query compares a column of a key with a value. */
+  record Equality(String column, String operator, String type) {
+    String with(String value) {
+      return "%s::%s %s %s::%2$s".formatted(Queries.identifier(column), type, operator, Queries.literal(value));
+    }
+  }
+
+  /** What some tables are like now, by their oids, and the parts of their {@link TableMarks#types}. */
+  record Survey(Map<Long, UpstreamTable> tables, Map<List<Long>, TypeParts> parts) {}
 
   /** What the text of values of enums and composite types depends on. */
   record TypeParts(List<String> labels, List<String> labelVersions, List<String> fields) {}
@@ -90,6 +123,17 @@ record UpstreamCatalog(Connection connection, String publication) {
         table.upstreamName());
   }
 
+  List<Equality> equalitiesOf(long oid) throws SQLException {
+    return Queries.all(connection, EQUALITIES, row -> new Equality(row.getString(1), row.getString(2), row.getString(3)), oid);
+  }
+
+  /** Takes two queries at most, however many tables there are. */
+  Survey survey(Collection<TableMarks> marks) throws SQLException {
+    return new Survey(
+        marks.isEmpty() ? Map.of() : tables(marks.stream().map(TableMarks::oid).toList()),
+        partsOf(marks.stream().map(TableMarks::types).distinct().toList()));
+  }
+
   UpstreamTable table(long oid, Relation.SourceTable ours) throws SQLException {
     UpstreamTable found = tables(List.of(oid)).get(oid);
     if (found == null) {
@@ -102,7 +146,7 @@ record UpstreamCatalog(Connection connection, String publication) {
   }
 
   /** Returns those of some tables that exist, by their oids. */
-  Map<Long, UpstreamTable> tables(Collection<Long> oids) throws SQLException {
+  private Map<Long, UpstreamTable> tables(Collection<Long> oids) throws SQLException {
     Map<Long, UpstreamTable> tables = new HashMap<>();
     var _ =
         Queries.all(
@@ -127,6 +171,7 @@ record UpstreamCatalog(Connection connection, String publication) {
     return new UpstreamTable(
         row.getLong("oid"),
         row.getString("name"),
+ new QualifiedName(row.getString("nspname"), row.getString("relname")),
         row.getLong("relfilenode"),
         row.getLong("reltoastrelid"),
         row.getInt("relnatts"),
@@ -152,25 +197,40 @@ record UpstreamCatalog(Connection connection, String publication) {
         row.getBoolean("generated"));
   }
 
-  /** Takes types as {@link TableMarks} has them. */
-  TypeParts partsOf(List<Long> types) throws SQLException {
-    List<Long> own =
-        types.stream()
-            .map(type -> type >>> Integer.SIZE)
-            .filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID)
-            .toList();
-    return own.isEmpty()
-        ? new TypeParts(List.of(), List.of(), List.of())
-        : Queries.all(
-                connection,
-                PARTS,
-                row ->
-                    new TypeParts(
-                        List.of((String[]) row.getArray(1).getArray()),
-                        List.of((String[]) row.getArray(2).getArray()),
-                        List.of((String[]) row.getArray(3).getArray())),
-                arrayOf(own))
-            .getFirst();
+  /** Takes each table's types as {@link TableMarks} has them. */
+  Map<List<Long>, TypeParts> partsOf(List<List<Long>> tables) throws SQLException {
+    Map<List<Long>, TypeParts> parts = new HashMap<>();
+    List<List<Long>> asked = new ArrayList<>();
+    List<Integer> numbers = new ArrayList<>();
+    List<Long> oids = new ArrayList<>();
+    for (List<Long> types : tables) {
+      List<Long> own =
+          types.stream().map(type -> type >>> Integer.SIZE).filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID).toList();
+      if (own.isEmpty()) {
+        parts.put(types, new TypeParts(List.of(), List.of(), List.of()));
+      } else {
+        numbers.addAll(Collections.nCopies(own.size(), asked.size()));
+        oids.addAll(own);
+        asked.add(types);
+      }
+    }
+    if (!asked.isEmpty()) {
+      List<TypeParts> found =
+          Queries.all(
+              connection,
+              PARTS,
+              row ->
+                  new TypeParts(
+                      List.of((String[]) row.getArray(1).getArray()),
+                      List.of((String[]) row.getArray(2).getArray()),
+                      List.of((String[]) row.getArray(3).getArray())),
+              arrayOf(numbers),
+              arrayOf(oids));
+      for (int i = 0; i < asked.size(); i++) {
+        parts.put(asked.get(i), found.get(i));
+      }
+    }
+    return parts;
   }
 
   /**
@@ -192,7 +252,7 @@ record UpstreamCatalog(Connection connection, String publication) {
     return xid -> xid - next < 0 && !running.contains(xid);
   }
 
-  private static String arrayOf(Collection<Long> oids) {
+  private static String arrayOf(Collection<? extends Number> oids) {
     return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 }

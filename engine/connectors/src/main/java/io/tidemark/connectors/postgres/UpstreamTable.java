@@ -1,5 +1,10 @@
 package io.tidemark.connectors.postgres;
 
+import io.tidemark.plan.source.WayOn;
+import io.tidemark.types.Widenings;
+import io.tidemark.plan.catalog.QualifiedName;
+import static java.util.Objects.requireNonNull;
+import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -31,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 record UpstreamTable(
     long oid,
     String name,
-    long file,
+ QualifiedName plainName,
+ long file,
     long toast,
     int width,
     long key,
@@ -52,8 +58,27 @@ record UpstreamTable(
         .withPrimaryKey(keyNumbers.stream().map(numbers::indexOf).toList());
   }
 
-  /** Matches our table's columns by name, for a copy. Those that are gone will be NULL. */
-  TableMarks marksFor(Relation.SourceTable ours, UpstreamCatalog catalog) throws SQLException {
+  /**
+   * Throws if another table has taken the name that ours refers to, as in an online migration. The
+   * stream goes by oids, and would go on with a table that nobody writes any more.
+   */
+  void requireNoNamesake(Relation.SourceTable ours, UpstreamCatalog catalog) throws SQLException {
+    if (!plainName.equals(new QualifiedName(ours.upstreamSchema(), ours.upstreamName()))) {
+      long namesake = catalog.oidOf(ours);
+      if (namesake != 0 && namesake != oid) {
+        throw problem("was %s.%s, and another has that name now".formatted(ours.upstreamSchema(), ours.upstreamName()));
+      }
+    }
+  }
+
+  /**
+   * Matches our table's columns by name, for a copy. It throws unless all their values will fit, since
+   * a copy that fails half way leaves neither the old rows nor the new.
+   *
+   * @param mayBeGone those of our columns that may become NULL
+   */
+  TableMarks marksFor(Relation.SourceTable ours, IntPredicate mayBeGone, UpstreamCatalog catalog) throws SQLException {
+    requireNoNamesake(ours, catalog);
     List<Optional<Attribute>> matches =
         ours.columns().stream()
             .map(column -> find(each -> each.column.name().equals(column.name())))
@@ -61,15 +86,14 @@ record UpstreamTable(
     requireFollowable(matches.stream().flatMap(Optional::stream).toList());
     for (int i = 0; i < matches.size(); i++) {
       Column column = ours.columns().get(i);
-      SqlType theirs = matches.get(i).map(Attribute::column).orElse(column).type();
-      if (!UpstreamTypes.fits(theirs, column.type())) {
+      if (matches.get(i).isPresent()) {
+        requireFit(matches.get(i).get(), column, ours);
+      } else if (!mayBeGone.test(i)) {
         throw problem(
-            "has %s in column \"%s\", which does not fit %s; change it back, or drop table \"%s\" and create it again"
-                .formatted(
-                    TypeNames.declared(theirs),
-                    column.name(),
-                    TypeNames.declared(column.type()),
-                    ours.name()));
+            (ours.building()
+                    ? "has lost its column \"%s\" meanwhile; create the table again"
+                    : "has no column \"%s\" any more, which a view reads; give it that name again, or replace or drop those views")
+                .formatted(column.name()));
       }
     }
     List<Integer> numbers =
@@ -77,10 +101,29 @@ record UpstreamTable(
     if (!Set.copyOf(keyNumbers)
         .equals(ours.primaryKey().stream().map(numbers::get).collect(Collectors.toSet()))) {
       throw problem(
-          "has another primary key; drop table \"%s\" and create it again".formatted(ours.name()));
+          "has another primary key; " + wayToAnotherTable(ours));
     }
     List<Long> types = matches.stream().map(each -> each.map(Attribute::type).orElse(0L)).toList();
-    return marks(numbers, types, catalog.partsOf(types));
+    return marks(numbers, types, requireNonNull(catalog.partsOf(List.of(types)).get(types)));
+  }
+
+  private void requireFit(Attribute attribute, Column column, Relation.SourceTable ours) {
+    SqlType theirs = attribute.column.type();
+    if (!UpstreamTypes.fits(theirs, column.type())) {
+      throw problem(
+          "has the type %s in its column \"%s\" now, which does not fit %s; %s"
+              .formatted(
+                  TypeNames.declared(theirs),
+                  column.name(),
+                  TypeNames.declared(column.type()),
+                  Widenings.holds(theirs, column.type())
+                      ? WayOn.byWidening(ours.qualifiedName(), column.name(), theirs)
+                      : wayToAnotherTable(ours)));
+    }
+  }
+
+  private static String wayToAnotherTable(Relation.SourceTable ours) {
+    return "change it back, or move the views over \"%s\" to a table of a new source and drop it".formatted(ours.name());
   }
 
   /** Returns the marks as they are now, or throws what has happened that the stream cannot show. */
@@ -92,10 +135,11 @@ record UpstreamTable(
       Attribute now = find(each -> each.number == number).orElse(null);
       if (number != 0 && (now == null || !now.column.name().equals(column))) {
         throw problem(
-            "has had its column \"%s\" dropped or renamed, which a new snapshot fills with NULL unless it is back"
+            "has had its column \"%s\" dropped or renamed; give it that name again, or a new snapshot fills it with NULL, provided that no view reads it"
                 .formatted(column));
       }
       if (now != null && now.type != before.types().get(i)) {
+ requireFit(now, ours.columns().get(i), ours);
         throw problem("has had the type of its column \"%s\" altered".formatted(column));
       }
     }

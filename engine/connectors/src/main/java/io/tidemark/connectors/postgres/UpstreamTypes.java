@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import io.tidemark.types.Widenings;
+import java.util.Map;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
 import java.util.List;
@@ -15,6 +17,9 @@ final class UpstreamTypes {
 
   /** A modifier of a length or a precision includes the header of a value. */
   private static final int HEADER = 4;
+
+  private static final Map<SqlType, SqlType> INTEGERS =
+      Map.of(SqlType.SMALLINT, SqlType.numeric(5, 0), SqlType.INTEGER, SqlType.numeric(10, 0), SqlType.BIGINT, SqlType.numeric(19, 0));
 
   private UpstreamTypes() {}
 
@@ -45,23 +50,17 @@ final class UpstreamTypes {
     };
   }
 
-  /** Returns whether each value of a type either fits a column as it is, or fails to be read. */
+  /** Returns whether each value of a type fits a column. */
   static boolean fits(SqlType theirs, SqlType ours) {
-    return ours.equals(theirs)
-        || ours.equals(SqlType.TEXT)
-        || (isInteger(theirs) && (isInteger(ours) || ours.kind() == SqlType.Kind.NUMERIC))
-        || (isText(theirs) && isText(ours))
-        || (theirs.kind() == SqlType.Kind.NUMERIC
-            && ours.kind() == SqlType.Kind.NUMERIC
-            && (ours.scale() == SqlType.ANY
-                || (theirs.scale() != SqlType.ANY && theirs.scale() <= ours.scale())));
-  }
-
-  private static boolean isInteger(SqlType type) {
-    return List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT).contains(type);
-  }
-
-  private static boolean isText(SqlType type) {
-    return type.equals(SqlType.TEXT) || (type.kind() == SqlType.Kind.VARCHAR && !type.isPadded());
+    if (ours.equals(theirs) || ours.equals(SqlType.TEXT) || Widenings.holds(ours, theirs)) {
+      return true;
+    }
+    SqlType number = INTEGERS.getOrDefault(theirs, theirs);
+    return number.kind() == SqlType.Kind.NUMERIC
+        && ours.kind() == SqlType.Kind.NUMERIC
+        && (ours.scale() == SqlType.ANY
+            || (number.scale() != SqlType.ANY
+                && number.scale() <= ours.scale()
+                && number.precision() - number.scale() <= ours.precision() - ours.scale()));
   }
 }

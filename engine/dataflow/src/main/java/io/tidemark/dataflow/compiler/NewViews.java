@@ -76,7 +76,7 @@ public final class NewViews {
         known.put(widened.id(), widened);
         yield ddl;
       }
-      case Statement.WidenColumns(Relation.Source source, _, _, _) -> {
+      case Statement.WidenColumns(Relation source, _, _, _) -> {
         known.put(source.id(), source);
         yield ddl;
       }

@@ -17,9 +17,12 @@ final class StagedWidenings {
   static Catalog apply(Build build, Catalog staged) {
     Catalog catalog = staged;
     for (Statement.WidenColumns change : statementsOf(build, Statement.WidenColumns.class)) {
-      Relation.Source wide = change.source();
-      if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now && !now.building()) {
-        catalog = catalog.updating(now.widened(wide.columns(), wide.defaults()));
+      Relation wide = change.source();
+      Relation now = catalog.find(wide.id()).orElse(null);
+      if (now instanceof Relation.Source source && !now.building()) {
+        catalog = catalog.updating(source.widened(wide.columns(), wide.defaults()));
+      } else if (now instanceof Relation.SourceTable table && !now.building()) {
+        catalog = catalog.updating(table.withColumns(wide.columns()));
       }
     }
     return catalog;

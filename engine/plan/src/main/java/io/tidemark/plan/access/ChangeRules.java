@@ -46,7 +46,8 @@ record ChangeRules(Catalog catalog, Rights rights) {
           owned(rename.name())
               .ifPresent(_ -> requireOnSchema(rights, Privilege.CREATE, rename.target().schema()));
       case Statement.AddColumns change -> owned(change.widened().id());
-      case Statement.WidenColumns change -> reconnect(change.source());
+      case Statement.WidenColumns(Relation.Source source, _, _, _) -> reconnect(source);
+ case Statement.WidenColumns change -> owned(change.source().id());
       case Statement.ReconnectSource change -> reconnect(change.source());
       case Statement.PauseSource pause -> {
         owned(pause.name());

@@ -15,7 +15,8 @@ public final class ColumnUses {
   private final Catalog catalog;
   private final boolean withNullTests;
   private final Set<Use> uses = new HashSet<>();
-  private final Set<List<Object>> visited = new HashSet<>();
+  private final Set<Use> ofSourceTables = new HashSet<>();
+ private final Set<List<Object>> visited = new HashSet<>();
 
   /**
    * One such column.
@@ -76,6 +77,13 @@ public final class ColumnUses {
     return finder.uses;
   }
 
+  /** Finds the columns of PostgreSQL sources' tables instead. Each table is its own holder. */
+  public static Set<Use> ofSourceTables(Rel plan, Catalog catalog) {
+    ColumnUses finder = new ColumnUses(catalog, true);
+    finder.visit(plan, Needs.all(plan), null);
+    return finder.ofSourceTables;
+  }
+
   private void visit(Rel rel, Needs needs, @Nullable RelationId view) {
     switch (rel) {
       case Rel.Scan scan -> scan(scan.relation(), needs, view);
@@ -100,7 +108,9 @@ public final class ColumnUses {
     Relation relation = catalog.find(id).orElse(null);
     if (relation instanceof Relation.View view && visited.add(List.of(id, needs))) {
       visit(view.plan(), needs, id);
-    } else if (relation instanceof Relation.Source source) {
+    } else if (relation instanceof Relation.SourceTable table) {
+ needs.any.stream().forEach(column -> ofSourceTables.add(new Use(id, table.columns().get(column).name())));
+ } else if (relation instanceof Relation.Source source) {
       RelationId holder = reader == null || Upserts.feed(source) ? id : reader;
       (withNullTests ? needs.any : needs.values)
           .stream()

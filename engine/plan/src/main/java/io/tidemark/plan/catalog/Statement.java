@@ -411,7 +411,7 @@ public sealed interface Statement
   }
 
   /**
-   * ALTER SOURCE with ALTER COLUMN … TYPE. The next step of its transaction replaces the readers.
+   * ALTER COLUMN … TYPE, of a source or of one's table. The next step of its transaction replaces the readers.
    *
    * @param source has the new types
    * @param earlier the columns that it had when the statement was bound
@@ -419,7 +419,7 @@ public sealed interface Statement
    * @param recounted see {@link io.tidemark.plan.ddl.RecountedColumns}
    */
   record WidenColumns(
-      Relation.Source source,
+ Relation source,
       List<Column> earlier,
       List<RelationId> readers,
       List<Integer> recounted)
@@ -427,7 +427,7 @@ public sealed interface Statement
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
       return new WidenColumns(
-          source.withId(ids.apply(source.id())),
+ source.renumbered(ids),
           earlier,
           readers.stream().map(ids).toList(),
           recounted);

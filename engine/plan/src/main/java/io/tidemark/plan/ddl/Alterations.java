@@ -34,14 +34,14 @@ final class Alterations {
   }
 
   static Catalog widenColumns(Catalog catalog, Statement.WidenColumns change) {
-    Relation.Source wide = change.source();
+    Relation wide = change.source();
     List<Relation> readers = catalog.withDependents(wide.id()).stream().skip(1).toList();
     Targets.refuseIfBuilding(readers);
-    if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now
-        && now.columns().equals(change.earlier())
+    Relation now = catalog.find(wide.id()).orElse(null);
+ if (now != null && now.columns().equals(change.earlier())
         && readers.stream().map(Relation::id).toList().equals(change.readers())) {
       return catalog.updating(
-          FormerLengths.keptIn(now, wide.columns()).widened(wide.columns(), wide.defaults()));
+          now instanceof Relation.Source source ? FormerLengths.keptIn(source, wide.columns()).widened(wide.columns(), wide.defaults()) : ((Relation.SourceTable) now).withColumns(wide.columns()));
     }
     throw Targets.changedMeanwhile(wide);
   }
@@ -84,8 +84,8 @@ final class Alterations {
    */
   private static boolean scansAsDeclared(Rel plan, Catalog catalog) {
     return plan instanceof Rel.Scan(var id, var types)
-        ? !(catalog.find(id).orElse(null) instanceof Relation.Source source)
-            || source.types().stream().limit(types.size()).toList().equals(types)
+        ? catalog.find(id).filter(each -> each instanceof Relation.Source || each instanceof Relation.SourceTable)
+   .map(each -> each.types().stream().limit(types.size()).toList().equals(types)).orElse(true)
         : plan.inputs().stream().allMatch(input -> scansAsDeclared(input, catalog));
   }
 }

@@ -281,7 +281,7 @@ public final class CatalogChanges {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "only a PostgreSQL source takes snapshots");
       }
-      source = SlotOptions.copiedAgain(source, pause.newOwner());
+      source = SlotOptions.copiedAgain(source, pause.newOwner(), catalog);
     } else if (!pause.paused() && SlotOptions.areIn(source)) {
       var _ = SlotOptions.of(source).slot();
     }

@@ -1,5 +1,12 @@
 package io.tidemark.plan.upstream;
 
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.catalog.ColumnUses;
+import io.tidemark.plan.catalog.Catalog;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -22,8 +29,11 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
   private static final String OWNER = "slot_owner";
   private static final String SNAPSHOT = "snapshot_number";
 
+  /** The columns that no view read when the snapshot was asked for. */
+  private static final String SPARE = "spare_columns";
+
   /** Those that no user writes. */
-  public static final List<String> OWN = List.of(OWNER, SNAPSHOT);
+  public static final List<String> OWN = List.of(OWNER, SNAPSHOT, SPARE);
 
   public static boolean areIn(Relation relation) {
     return relation instanceof Relation.Source source
@@ -63,10 +73,37 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
   }
 
   /** Returns a source that is to copy its tables anew. The owner counts only if it has none. */
-  public static Relation.Source copiedAgain(Relation.Source source, String owner) {
+  public static Relation.Source copiedAgain(Relation.Source source, String owner, Catalog catalog) {
     Map<String, String> options = new LinkedHashMap<>(source.options());
+    options.put(SPARE, spareColumnsOf(source, catalog));
     options.put(SNAPSHOT, Integer.toString(of(source).snapshot + 1));
     return owned(source.withOptions(options), owner);
+  }
+
+  private static String spareColumnsOf(Relation.Source source, Catalog catalog) {
+    List<Relation> fed = catalog.withDependents(source.id());
+    Set<ColumnUses.Use> uses = new HashSet<>();
+    for (Relation relation : fed) {
+      if (relation instanceof Relation.View view && !view.isIndex()) {
+        uses.addAll(ColumnUses.ofSourceTables(view.plan(), catalog));
+      }
+    }
+    return fed.stream()
+        .filter(Relation.SourceTable.class::isInstance)
+        .flatMap(table ->
+            IntStream.range(0, table.columns().size())
+                .filter(i -> !uses.contains(new ColumnUses.Use(table.id(), table.columns().get(i).name())))
+                .mapToObj(i -> wordFor(table.id(), i)))
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Returns whether the source's snapshot may fill a column with NULL, if PostgreSQL has lost it. */
+  public static boolean isSpare(Relation.Source source, RelationId table, int column) {
+    return List.of(source.options().getOrDefault(SPARE, "").split(" ", -1)).contains(wordFor(table, column));
+  }
+
+  private static String wordFor(RelationId table, int column) {
+    return table.value() + "." + column;
   }
 
   /** Returns a source that is paused, and has forgotten its slot. */

@@ -77,7 +77,7 @@ definition
   | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
       addColumn (',' addColumn)*                                              # addColumns
   | 'alter' 'table' 'only'? qualifiedName 'add' ('constraint' name)? 'primary' 'key' nameList # addKey
-  | 'alter' 'source' ('if' exists='exists')? qualifiedName
+  | 'alter' (kind='source' | kind='table') ('if' exists='exists')? 'only'? qualifiedName
       newType (',' newType)*                                                  # widenColumns
   | accessChange                                                              # changeAccess
   ;

@@ -156,7 +156,7 @@ class PostgresChangesTest extends PostgresFixture {
       textBlock =
           """
           ALTER TABLE t DROP n; ALTER TABLE t ADD n int DEFAULT 7 | column "n" dropped | SELECT
-          ALTER TABLE t ALTER n TYPE bigint | type of its column "n" | SELECT
+          ALTER TABLE t ALTER n TYPE smallint | type of its column "n" | SELECT
           ALTER TABLE t ALTER n TYPE int USING n + 1 | ALTER COLUMN ... TYPE | SELECT
           ALTER TYPE mood RENAME VALUE 'calm' TO 'cool' | enum | SELECT
           ALTER TYPE mood RENAME VALUE 'calm' TO 'cool'; UPDATE t SET m = 'cool'; ALTER TYPE mood RENAME VALUE 'cool' TO 'calm' | enum | SELECT

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.sources;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.testkit.Waiting.eagerly;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,14 +116,12 @@ class PostgresFaultsTest {
    */
   private Future<?> duringCopy(int reader, String statement) throws SQLException {
     int node = (reader + 1) % 3;
-    FutureTask<?> task =
-        new FutureTask<>(() -> {
+    Future<?> task =
+        PostgresRig.start(() -> {
           try (Connection connection = cluster.connect(node)) {
             PostgresRig.run(connection, statement);
           }
-          return node;
         });
-    Thread.ofPlatform().daemon().start(task);
     try (Connection upstream = rig.connectUpstream()) {
       eagerly()
           .until(() ->
@@ -164,26 +164,56 @@ class PostgresFaultsTest {
         .contains("postgres-reader");
   }
 
-  @Test
-  void anOlderCopyOfTheServerStopsTheSourceEvenIfItHasWrittenMore(@TempDir Path dir)
-      throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOlderCopyOfTheServerStopsTheSourceEvenIfItHasWrittenMore(boolean lacksASnapshot, @TempDir Path dir) throws SQLException {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     rig.follow("t");
     server.shutDown("fast");
     Commands.run("cp", "-a", server.folder().toString(), dir + "/copy").checkedOutput();
     server.startAgain();
     rig.upstream("INSERT INTO t VALUES (2)");
+    if (lacksASnapshot) {
+      rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+    }
     rig.assertSame("TABLE t");
+    String read = rig.upstreamRows("SELECT confirmed_flush_lsn FROM pg_replication_slots").getFirst();
     rig.run("ALTER SOURCE shop PAUSE");
     server.shutDown("immediate");
     Commands.run("rm", "-r", server.folder().toString()).checkedOutput();
     Commands.run("mv", dir + "/copy", server.folder().toString()).checkedOutput();
     server.startAgain();
-    rig.upstream("INSERT INTO t SELECT generate_series(3, 2000)");
-    rig.run("ALTER SOURCE shop RESUME");
-    assertThat(rig.awaitStop()).contains("older copy");
+    rig.upstream("CREATE TABLE unpublished AS SELECT generate_series(1, 2000)", "INSERT INTO t SELECT generate_series(3, 2000)");
+    assertThatThrownBy(() -> rig.run("SET statement_timeout = '2s'", "SELECT wait_for_lsn('shop', '%s')".formatted(read)))
+        .hasMessageContaining("timeout");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      rig.run("ALTER SOURCE shop RESUME");
+      assertThat(rig.awaitStop()).contains("older copy");
+    }
     assertThat(rig.rows("TABLE t")).containsExactly("1", "2");
     rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aFetchedValueThatTheServerLosesIsNotKept() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, %s)".formatted(PostgresRig.LARGE));
+    rig.follow("t");
+    rig.run("ALTER SOURCE shop PAUSE");
+    eventually().until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    rig.upstream("UPDATE t SET id = 2");
+    // Only these two would write the next commit to the disk.
+    for (String pid : rig.upstreamRows("SELECT pid FROM pg_stat_activity WHERE backend_type IN ('walwriter', 'background writer')")) {
+      Commands.run("kill", "-STOP", pid).checkedOutput();
+    }
+    rig.upstream("SET synchronous_commit = off", "UPDATE t SET body = 'lost'");
+    rig.run("ALTER SOURCE shop RESUME");
+    eventually().until(() -> !rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    rig.upstream("SELECT pg_sleep(2)");
+    server.shutDown("immediate");
+    server.startAgain();
+
+    rig.upstream("CREATE TABLE unpublished AS SELECT generate_series(1, 2000)");
     rig.assertSame("TABLE t");
   }
 

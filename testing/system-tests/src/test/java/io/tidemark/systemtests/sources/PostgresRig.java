@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.sources;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +82,23 @@ final class PostgresRig implements AutoCloseable {
     try (Connection connection = cluster.connect(0)) {
       run(connection, statements);
     }
+  }
+
+  interface Work {
+    void run() throws SQLException;
+  }
+
+  static Future<?> start(Work work) {
+    FutureTask<?> task = new FutureTask<>(() -> {
+      work.run();
+      return work;
+    });
+    Thread.ofPlatform().daemon().start(task);
+    return task;
+  }
+
+  Future<?> start(String statement) {
+    return start(() -> run(statement));
   }
 
   List<String> rows(String query) throws SQLException {

@@ -27,7 +27,8 @@ final class WideningBinder {
   private WideningBinder() {}
 
   static Statement bind(WidenColumnsContext alter, Binding binding) {
-    Statement nothing = new SessionStatement.Nothing("ALTER SOURCE");
+    ObjectKind kind = DefinitionBinder.kindOf(alter.kind);
+ Statement nothing = new SessionStatement.Nothing("ALTER " + kind.keywords());
     Catalog catalog = binding.catalog();
     QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && catalog.find(name).isEmpty()) {
@@ -36,13 +37,19 @@ final class WideningBinder {
     var _ = binding.names().toChange(alter.qualifiedName());
     Relation relation = binding.relation(alter.qualifiedName());
     binding.authorizer().requireOwner(relation);
-    ObjectKind.SOURCE.require(relation);
-    Relation.Source source = (Relation.Source) relation;
-    List<Column> columns = new ArrayList<>(source.columns());
+    kind.require(relation);
+ if (!(relation instanceof Relation.Source || relation instanceof Relation.SourceTable)) {
+   throw Errors.of(SqlState.FEATURE_NOT_SUPPORTED, "only the columns of a source, or of a table from a source, can change their types");
+ }
+ List<Column> columns = new ArrayList<>(relation.columns());
     alter.newType().forEach(change -> widen(columns, change, name.toString()));
-    if (columns.equals(source.columns())) {
-      return nothing;
-    }
+    if (columns.equals(relation.columns())) {
+ return nothing;
+ }
+ if (relation instanceof Relation.SourceTable table) {
+   return withReaders(table, table.withColumns(List.copyOf(columns)), catalog);
+ }
+ Relation.Source source = (Relation.Source) relation;
     List<ColumnDefault> defaults =
         source.defaults().stream()
             .map(each -> each.widenedTo(columns.get(each.column()).type()))
@@ -77,7 +84,7 @@ final class WideningBinder {
   }
 
   private static Statement.Ddl withReaders(
-      Relation.Source old, Relation.Source wide, Catalog seen) {
+      Relation old, Relation wide, Catalog seen) {
     // A build may have been refused since this catalog's epoch, so only the commit minds builds.
     List<Relation> dependents = seen.withDependents(old.id()).stream().skip(1).toList();
     Catalog catalog =

@@ -1,0 +1,142 @@
+package io.tidemark.systemtests.sources;
+
+import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.systemtests.SharedCluster;
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers with settings, types and values beyond the usual. */
+@SharedCluster
+@Timeout(180)
+class PostgresServersTest extends PostgresFixture {
+  private static final String AGAIN = "ALTER SOURCE shop RESUME WITH (snapshot = 'again')";
+
+  @Test
+  void aMovedRowKeepsItsLargeValueWhateverItsKeysType() throws SQLException {
+    rig.upstream(
+        "CREATE EXTENSION ltree; CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN temper AS mood; CREATE TYPE pair AS (a int, b text)",
+        "ALTER ROLE reader SET array_nulls = off",
+        "CREATE TABLE t (a ltree, b text[], c temper, d pair, e varchar(3), f char(3), g int4range, body text, PRIMARY KEY (a, b, c, d, e, f, g) INCLUDE (id), id int)",
+        "INSERT INTO t VALUES ('x.y', '{a,NULL}', 'calm', '(1,)', 'ab', 'ab', '[1,2)', %s)".formatted(PostgresRig.LARGE));
+    rig.follow("t");
+    rig.upstream("UPDATE t SET a = 'x.z'");
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aMovedRowThatCannotBeReadStopsTheSource() throws SQLException {
+    rig.upstream(
+        "CREATE SCHEMA hidden; CREATE EXTENSION ltree SCHEMA hidden; CREATE TABLE t (a hidden.ltree PRIMARY KEY, body text)",
+        "INSERT INTO t VALUES ('x', %s)".formatted(PostgresRig.LARGE));
+    rig.follow("t");
+    rig.upstream("UPDATE t SET a = 'y'");
+    assertThat(rig.awaitStop()).contains("permission denied", "REPLICA IDENTITY FULL");
+
+    rig.upstream("ALTER TABLE t REPLICA IDENTITY FULL");
+    rig.run(AGAIN);
+    rig.upstream("UPDATE t SET a = 'z'");
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aVeryLongRowStopsTheSourceOnlyIfItsTableIsFollowed() throws SQLException {
+    String insert = "INSERT INTO %s VALUES (1, repeat('x', 100000000))";
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, body text); CREATE TABLE files (LIKE t INCLUDING ALL)",
+        "ALTER PUBLICATION \"For us\" ADD TABLE files");
+    rig.follow("t");
+    rig.upstream(insert.formatted("files") + "; INSERT INTO t VALUES (2, 'short')");
+    rig.assertSame("TABLE t");
+    assertThatThrownBy(() -> rig.run("CREATE TABLE files FROM SOURCE shop (REFERENCE files)")).hasMessageContaining("shorten it");
+
+    rig.upstream(insert.formatted("t"));
+    assertThat(rig.awaitStop()).contains("shorten it");
+    rig.upstream("UPDATE t SET body = left(body, 10000000)");
+    rig.run(AGAIN);
+    rig.assertSame("SELECT id, md5(body) FROM t");
+  }
+
+  /** The snapshot waits for an open transaction meanwhile. */
+  @Test
+  void aNewSnapshotOutlastsIdleTimeoutsAndBeginsAgainOnceItsServerIsGone() throws Exception {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY); ALTER ROLE reader SET idle_session_timeout = '500ms'");
+    rig.follow("t");
+    String waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'";
+    Future<?> snapshot;
+    try (Connection open = rig.connectUpstream()) {
+      PostgresRig.run(open, "BEGIN", "INSERT INTO t VALUES (1)");
+      snapshot = rig.start(AGAIN);
+      List<String> first = eventually().until(() -> rig.upstreamRows(waiting), found -> !found.isEmpty());
+      rig.upstream("SELECT pg_sleep(3)");
+      assertThat(rig.upstreamRows(waiting)).isEqualTo(first);
+
+      rig.upstream("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark'");
+      eventually().until(() -> rig.upstreamRows(waiting), found -> !found.isEmpty() && !found.equals(first));
+      PostgresRig.run(open, "COMMIT");
+    }
+    snapshot.get();
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aCommitThatWaitsForAStandbyHoldsNoEarlierOneBack() throws Exception {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY)");
+    rig.follow("t");
+    rig.run("ALTER SOURCE shop PAUSE");
+    eventually().until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    rig.upstream("INSERT INTO t SELECT generate_series(1, 5000)");
+    rig.upstream("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()", "CHECKPOINT");
+    try {
+      var _ = PostgresRig.start(() -> rig.upstream("INSERT INTO t VALUES (0)"));
+      eventually().until(() -> !rig.upstreamRows("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'").isEmpty());
+      rig.run("ALTER SOURCE shop RESUME");
+      eventually().until(() -> rig.rows("SELECT count(*) FROM t").contains("5000"));
+    } finally {
+      rig.upstream("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
+    }
+    eventually().until(() -> rig.rows("SELECT count(*) FROM t").contains("5001"));
+  }
+
+  @Test
+  void aLogThatEndsInsideARecordIsCompleted() throws SQLException {
+    rig.upstream("CREATE TABLE u (id int)");
+    rig.follow();
+    try (Connection open = rig.connectUpstream()) {
+      PostgresRig.run(open, "BEGIN", "INSERT INTO u SELECT generate_series(1, 300)");
+      String own = Rows.of(open, "SELECT pg_current_xact_id()").getFirst();
+      rig.upstream("SELECT pg_sleep(0.5)");
+      rig.catchUp();
+      String isCompleted = "SELECT pg_snapshot_xmax(pg_current_snapshot()) > '%s'".formatted(own);
+      // The server's own next record, within 15 s, may have come first.
+      eventually().until(() -> {
+        boolean done = rig.upstreamRows(isCompleted).contains("t");
+        PostgresRig.run(open, "INSERT INTO u SELECT generate_series(1, 300)", "SELECT pg_sleep(1)");
+        return done;
+      });
+    }
+  }
+
+  @Test
+  void eachOfSeveralEnumsIsWatched() throws SQLException {
+    rig.upstream(
+        "CREATE TYPE a AS ENUM ('x'); CREATE TYPE b AS ENUM ('y', 'z')",
+        "CREATE TABLE t (id int PRIMARY KEY, v a); CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE w (id int PRIMARY KEY, v b[])",
+        "INSERT INTO t VALUES (1, 'x'); INSERT INTO w VALUES (1, '{z}')");
+    rig.follow("t", "u", "w");
+    rig.assertSame("TABLE t", "TABLE w");
+    rig.upstream("ALTER TYPE b RENAME VALUE 'z' TO 'zz'");
+    assertThat(rig.awaitStop()).contains("public.w has a column whose enum");
+  }
+}
