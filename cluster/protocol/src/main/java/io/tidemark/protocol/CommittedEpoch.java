@@ -217,7 +217,8 @@ public record CommittedEpoch(
   /** Returns whether it has neither that, nor half a transaction of a source that stands still. */
   public boolean isWhole(RelationId view) {
     return !hasWorkLeft(view)
-        && RelationStatus.all(HalfApplied.class, errors).noneMatch(half -> half.view().equals(view));
+        && RelationStatus.all(HalfApplied.class, errors)
+            .noneMatch(half -> half.view().equals(view));
   }
 
   /** Returns how far a new view has read each partition of a source, if it has begun to. */

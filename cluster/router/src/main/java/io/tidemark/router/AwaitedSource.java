@@ -30,7 +30,9 @@ final class AwaitedSource {
     return millis > calledMillis;
   }
 
-  /** An epoch's way here makes the call seem earlier, so the quickest counts until a clock falls. */
+  /**
+   * An epoch's way here makes the call seem earlier, so the quickest counts until a clock falls.
+   */
   private void placeCall(EpochSnapshot epoch) {
     long commitMillis = epoch.committed().wallMillis();
     long millis = commitMillis + Math.ceilDiv(startedNanos - epoch.heardNanos(), 1_000_000);

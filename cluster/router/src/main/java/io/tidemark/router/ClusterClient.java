@@ -280,7 +280,8 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<Void> waitForLsn(String source, long lsn) {
-    return new SlotWaits(visibility, wakeUp, loop).forLsn(new AwaitedSource(source, clock().nanos()), lsn);
+    return new SlotWaits(visibility, wakeUp, loop)
+        .forLsn(new AwaitedSource(source, clock().nanos()), lsn);
   }
 
   @Override

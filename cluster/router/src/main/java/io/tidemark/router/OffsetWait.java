@@ -32,15 +32,13 @@ final class OffsetWait {
   private final WakeUp wakeUp;
   private final Loop loop;
   private final Clock clock;
-  
+
   private final AwaitedSource awaited;
   private final int partition;
   private final long offset;
   private boolean awaitsSign;
   private long awaitedGeneration;
   private long awaitedNanos;
-
-  
 
   /** The source's watermark once it had read the event. */
   private @Nullable Long dueMicros;
@@ -58,7 +56,7 @@ final class OffsetWait {
     this.wakeUp = wakeUp;
     this.loop = loop;
     this.clock = clock;
-    
+
     awaited = new AwaitedSource(source, clock.nanos() - age.toNanos());
     this.partition = partition;
     this.offset = offset;
@@ -87,7 +85,7 @@ final class OffsetWait {
           SqlState.WRONG_OBJECT_TYPE,
           "source \"%s\" reads PostgreSQL; use wait_for_lsn()".formatted(source));
     }
-    
+
     if (!epoch.contains(read.id(), partition, offset)) {
       requireRunning(read, epoch);
       return false;
@@ -117,7 +115,9 @@ final class OffsetWait {
     // A partition that is found meanwhile holds the watermark back.
     long expected = watermark.expectedMicros();
     dueMicros = Math.min(expected, requireNonNullElse(dueMicros, expected));
-    if (doubt == null && awaited.wasCalledBefore(now.sightedMillis()) && watermark.dueMicros() >= dueMicros) {
+    if (doubt == null
+        && awaited.wasCalledBefore(now.sightedMillis())
+        && watermark.dueMicros() >= dueMicros) {
       return watermark.micros() >= dueMicros;
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {

@@ -1,8 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.catalog.SecretOptions;
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.source.SourceFailure;
@@ -32,12 +33,14 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
       Relation.Source source = awaited.in(epoch);
       if (!SlotOptions.areIn(source)) {
         throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a PostgreSQL source".formatted(source.name()));
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is not a PostgreSQL source".formatted(source.name()));
       }
       // What it has read may be of another server than the position, as after a failover.
       requireRunning(source, epoch);
       return isVisible(source, lsn, epoch.committed())
-          && awaited.wasCalledBefore(requireNonNull(epoch.sources().get(source.id())).sightedMillis());
+          && awaited.wasCalledBefore(
+              requireNonNull(epoch.sources().get(source.id())).sightedMillis());
     });
   }
 
@@ -69,11 +72,15 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
               || !SlotOptions.areIn(source)
               || source.paused()) {
             return true;
- }
- requireRunning(source, epoch);
- SecretOptions.missingFrom(source.options()).ifPresent(reason -> {
-   throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" cannot take its snapshot yet: %s".formatted(source.name(), reason));
- });
+          }
+          requireRunning(source, epoch);
+          SecretOptions.missingFrom(source.options())
+              .ifPresent(reason -> {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "source \"%s\" cannot take its snapshot yet: %s"
+                        .formatted(source.name(), reason));
+              });
           return isVisible(
               source,
               SlotState.of(epoch.sources().get(id)).tables().values().stream()

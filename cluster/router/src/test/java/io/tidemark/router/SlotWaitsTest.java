@@ -6,7 +6,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.state.RelationStatus.HalfApplied;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
@@ -20,11 +19,12 @@ class SlotWaitsTest {
   private static final RelationId SHOP = new RelationId(1000);
   private static final Relation.Source SOURCE =
       new Relation.Source(
-              SHOP,
-              RelationHeader.inPublic("shop"),
-              List.of(),
-              List.of(),
-              Map.of("connector", "postgres", "snapshot_number", "2"), false);
+          SHOP,
+          RelationHeader.inPublic("shop"),
+          List.of(),
+          List.of(),
+          Map.of("connector", "postgres", "snapshot_number", "2"),
+          false);
   private static final SlotState STATE =
       SlotState.FIRST.with().snapshot(2).lsn(100).shift(500).build();
   private static final CommittedEpoch WHOLE =
@@ -51,7 +51,11 @@ class SlotWaitsTest {
   void aRelationIsNotWholeWhileItsSourceStandsInsideATransaction() {
     RelationId view = new RelationId(1001);
     assertThat(WHOLE.isWhole(view)).isTrue();
-    assertThat(WHOLE.withErrors(List.of(new HalfApplied(view, SHOP, 590, 2, 0, null, false))).isWhole(view)).isFalse();
+    assertThat(
+            WHOLE
+                .withErrors(List.of(new HalfApplied(view, SHOP, 590, 2, 0, null, false)))
+                .isWhole(view))
+        .isFalse();
   }
 
   @Test

@@ -14,7 +14,13 @@ import java.util.TreeMap;
  */
 final class OldDefaults {
   private static final Map<String, Map<String, String>> BY_CONNECTOR =
-      Map.of("kafka", Map.of("on_error", "reject"), "files", Map.of("on_error", "reject"), "postgres", Map.of("ssl_mode", "prefer"));
+      Map.of(
+          "kafka",
+          Map.of("on_error", "reject"),
+          "files",
+          Map.of("on_error", "reject"),
+          "postgres",
+          Map.of("ssl_mode", "prefer"));
 
   private OldDefaults() {}
 

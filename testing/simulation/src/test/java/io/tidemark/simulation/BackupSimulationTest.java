@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -94,9 +95,10 @@ class BackupSimulationTest extends BackupStory {
     pay(1, 10);
     outgrowAllBases();
     var objects = backups.store.objects();
-    int most = objects.size();
+    LongSupplier bytes = () -> objects.values().stream().mapToLong(each -> each.length).sum();
+    long most = bytes.getAsLong();
     backups.store.beforeEachCall(name -> {
-      if (name.contains("/") && !objects.containsKey(name) && objects.size() >= most) {
+      if (name.contains("/") && !objects.containsKey(name) && bytes.getAsLong() >= most) {
         throw new ObjectStoreFailure("no space is left", true);
       }
     });
@@ -106,7 +108,8 @@ class BackupSimulationTest extends BackupStory {
     define("ALTER BACKUP b SET (keep = '5 seconds')");
     pay(1, 30);
 
-    assertThat(payments.query(STATE)).containsExactly("running t");
+    assertThat(payments.query("SELECT state, error FROM tidemark.backups"))
+        .containsExactly("running null");
     backups.restore(NEWEST);
     assertThat(payments.count(0)).contains(3);
   }

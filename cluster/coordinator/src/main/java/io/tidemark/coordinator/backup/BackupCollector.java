@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * only then are the restores' leases read. A restore takes its lease first, and then reads the
  * newest manifest. So one of the two always sees the other.
  *
- * <p>A full store takes no such manifest. So while uploads fail, the old points go without one, and a
- * restore of one of them that has only just begun fails.
+ * <p>A full store takes no such manifest. So while uploads fail, the old points go without one, and
+ * a restore of one of them that has only just begun fails.
  */
 final class BackupCollector {
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
@@ -40,7 +40,7 @@ final class BackupCollector {
   private long passedNanos;
   private long passedNumber;
   private @Nullable Point proposed;
- private long passedOldest;
+  private long passedOldest;
   private @Nullable String error;
   private volatile boolean isClosed;
 
@@ -77,7 +77,8 @@ final class BackupCollector {
       pass = null;
     }
     Point listed = last.oldest();
-    Point later = proposed != null && listed != null && proposed.number() > listed.number() ? proposed : null;
+    Point later =
+        proposed != null && listed != null && proposed.number() > listed.number() ? proposed : null;
     Point oldest = isStuck && later != null ? later : listed;
     if (pass == null
         && oldest != null

@@ -95,7 +95,11 @@ final class EpochCommitter {
     next = gate.addTo(next, epoch.planned.catalog(), epoch.openedNanos, timings);
     BooleanSupplier hasRoom = () -> PinLimits.refusal(workers) == null;
     next = priorVersions.addTo(next, epoch.planned.catalog(), hasRoom);
-    next = halfTransactions.addTo(next, epoch.planned.catalog(), hasRoom);
+    next =
+        halfTransactions.addTo(
+            next,
+            epoch.planned.catalog(),
+            () -> !workers.pinsFillAShortDisk(epoch.planned.catalog()));
     next = trails.addTo(next, proposed, epoch.planned.catalog(), timings);
     if (precedesRest) {
       next = next.beforeRest();

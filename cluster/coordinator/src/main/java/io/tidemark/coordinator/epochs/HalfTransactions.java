@@ -41,7 +41,8 @@ final class HalfTransactions {
   /**
    * Completes the next commit record.
    *
-   * @param hasRoom see {@link PriorVersions#addTo}
+   * @param hasRoom false only if giving the whole rows up would free a disk. The rest of their
+   *     transaction may never come, and then nothing can replace them.
    */
   CommittedEpoch addTo(CommittedEpoch commit, Catalog catalog, BooleanSupplier hasRoom) {
     List<RelationStatus> statuses = new ArrayList<>();

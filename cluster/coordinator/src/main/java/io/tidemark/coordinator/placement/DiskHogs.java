@@ -2,6 +2,7 @@ package io.tidemark.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
@@ -63,6 +64,7 @@ final class DiskHogs {
     long reportedNanos;
     long sampledNanos;
     long fileBytes;
+    long pinnedBytes;
     long freeBytes;
   }
 
@@ -114,6 +116,19 @@ final class DiskHogs {
   }
 
   /**
+   * Returns whether pinned versions and dropped relations take a share of a worker's disk that
+   * matters.
+   */
+  boolean pinsAreInTheWay(Predicate<RelationId> isDropped, Predicate<NodeId> workers) {
+    return sizesByWorker.entrySet().stream()
+        .filter(worker -> workers.test(worker.getKey()))
+        .map(Map.Entry::getValue)
+        .anyMatch(sizes ->
+            sizes.pinnedBytes + sum(Maps.filterKeys(sizes.latest, isDropped::test))
+                > SHORT_SHARE * Math.max((double) sizes.fileBytes, sum(sizes.latest)));
+  }
+
+  /**
    * Returns whether little is left of a disk, and as much growth again would take it. Growth may
    * end, so this waits as long as leaves the time to free the space. What other programs have just
    * taken counts as free, since they may give it back.
@@ -140,6 +155,11 @@ final class DiskHogs {
     sizes.reportedNanos = clock.nanos();
     sizes.fileBytes = status.bytes().stream().mapToLong(ToCoordinator.Bytes::diskBytes).sum();
     sizes.freeBytes = strain.freeDiskBytes();
+    sizes.pinnedBytes =
+        status.bytes().stream()
+            .filter(held -> held.purpose().equals("pinned versions"))
+            .mapToLong(held -> held.memoryBytes() + held.diskBytes())
+            .sum();
     sizes.latest = new HashMap<>();
     for (ToCoordinator.Bytes held : status.bytes()) {
       if (held.relation() != null && held.purpose().equals("live rows")) {

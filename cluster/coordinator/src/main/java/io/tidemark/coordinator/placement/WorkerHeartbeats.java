@@ -2,6 +2,7 @@ package io.tidemark.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
@@ -81,10 +82,23 @@ public final class WorkerHeartbeats {
 
   /** See {@link DiskHogs#largestInTheWay}. */
   public Optional<RelationId> largestOnAShortDisk(Map<RelationId, SinkBacklog> backlogs) {
-    // A worker that comes back, perhaps with more space, is heard before it reports on its storage.
-    return diskHogs.largestInTheWay(
-        backlogs,
-        worker -> isUp(worker) && status(worker).strain().freeDiskShare() < DiskHogs.WATCHED_SHARE);
+    return diskHogs.largestInTheWay(backlogs, this::hasShortDisk);
+  }
+
+  /** See {@link DiskHogs#pinsAreInTheWay}. */
+  public boolean pinsFillAShortDisk(Catalog catalog) {
+    return diskHogs.pinsAreInTheWay(
+        id ->
+            catalog.find(id).isEmpty()
+                && catalog.earlierVersions().values().stream().noneMatch(ids -> ids.contains(id)),
+        this::hasShortDisk);
+  }
+
+  /**
+   * A worker that comes back, perhaps with more space, is heard before it reports on its storage.
+   */
+  private boolean hasShortDisk(NodeId worker) {
+    return isUp(worker) && status(worker).strain().freeDiskShare() < DiskHogs.WATCHED_SHARE;
   }
 
   public void accept(NodeId worker, ToCoordinator.StorageStatus status) {

@@ -1,20 +1,18 @@
 package io.tidemark.connectors.postgres;
 
-import java.util.stream.IntStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
-import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +51,9 @@ final class ChangeStream {
   private final SlotState start;
   private final Deque<Unchecked> unchecked = new ArrayDeque<>();
 
- /** The transactions that have begun since the last chunk. */
- private IntStream.Builder xids = IntStream.builder();
+  /** The transactions that have begun since the last chunk. */
+  private IntStream.Builder xids = IntStream.builder();
+
   private long uncheckedBytes;
 
   /** What the stretch that is sent again must end with, and what it has ended with so far. */
@@ -77,7 +77,7 @@ final class ChangeStream {
   private record Unchecked(Handoff.Chunk chunk, int[] xids) {}
 
   ChangeStream(
- SlotState start,
+      SlotState start,
       long confirmedLsn,
       List<Relation.SourceTable> copied,
       NewTables newTables,
@@ -254,7 +254,7 @@ final class ChangeStream {
     List<ChangeRows> batches =
         from.stream().flatMap(each -> Stream.ofNullable(each.takeRows())).toList();
     unchecked.add(new Unchecked(new Handoff.Chunk(batches, bytes, state), xids.build().toArray()));
- xids = IntStream.builder();
+    xids = IntStream.builder();
     uncheckedBytes += bytes;
     sealed = state;
     rows = 0;
@@ -319,7 +319,8 @@ final class ChangeStream {
   }
 
   void checkTables() throws SQLException {
-    UpstreamCatalog.Survey found = catalog.survey(tables.stream().map(each -> each.copied.marks()).toList());
+    UpstreamCatalog.Survey found =
+        catalog.survey(tables.stream().map(each -> each.copied.marks()).toList());
     for (FollowedTable each : tables) {
       CopiedTable now = each.review.review(each.copied, lsn, found, catalog);
       if (now.isInDoubt() && !each.copied.isInDoubt()) {

@@ -1,7 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,8 +12,9 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class FollowedTable {
   /** Finds the large values that a change of key has left out. */
   interface Lender {
     /** Adds them to the next row, given the text of each column of its key, by name. */
- void lend(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
+    void lend(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
         throws SQLException, InterruptedException;
   }
 
@@ -105,7 +104,7 @@ final class FollowedTable {
       return;
     }
     Wire.requireWhole(message.limit() > Wire.CUT_CHANGE_BYTES, table);
- follow(requireNonNull(current));
+    follow(requireNonNull(current));
     byte[] text = message.array();
     byte first = message.position(1 + Integer.BYTES).get();
     if (first != 'N') {
@@ -237,10 +236,12 @@ final class FollowedTable {
   }
 
   private Map<String, String> textOfKey(byte[] text) {
- Map<String, String> values = new HashMap<>();
+    Map<String, String> values = new HashMap<>();
     for (int column : key) {
       int at = positions[column];
-      values.put(table.columns().get(column).name(), new String(text, after.starts[at], after.lengths[at], UTF_8));
+      values.put(
+          table.columns().get(column).name(),
+          new String(text, after.starts[at], after.lengths[at], UTF_8));
     }
     return values;
   }

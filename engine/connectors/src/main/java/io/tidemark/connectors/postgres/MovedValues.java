@@ -1,14 +1,15 @@
 package io.tidemark.connectors.postgres;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
+
 import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -21,15 +22,15 @@ import org.postgresql.copy.CopyOut;
 final class MovedValues implements FollowedTable.Lender {
   private final UpstreamCatalog catalog;
   private final Map<Long, List<UpstreamCatalog.Equality>> equalities = new HashMap<>();
- private long exactFrom;
- private long flushedLsn;
+  private long exactFrom;
+  private long flushedLsn;
   private long bytes;
   private @Nullable UpstreamCommit visible;
 
   MovedValues(UpstreamCatalog catalog, long exactFrom) {
     this.catalog = catalog;
     this.exactFrom = exactFrom;
- flushedLsn = exactFrom;
+    flushedLsn = exactFrom;
   }
 
   /** See {@link SlotState#exactFrom}. */
@@ -58,7 +59,8 @@ final class MovedValues implements FollowedTable.Lender {
   }
 
   @Override
-  public void lend(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
+  public void lend(
+      FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
       throws SQLException, InterruptedException {
     while (!commit.equals(visible) && !catalog.visibleTransactions().test(commit.xid())) {
       Thread.sleep(1);
@@ -81,13 +83,17 @@ final class MovedValues implements FollowedTable.Lender {
       equalities.put(oid, catalog.equalitiesOf(oid));
     }
     List<UpstreamCatalog.Equality> all = requireNonNull(equalities.get(oid));
-    if (!key.keySet().equals(all.stream().map(UpstreamCatalog.Equality::column).collect(Collectors.toSet()))) {
+    if (!key.keySet()
+        .equals(all.stream().map(UpstreamCatalog.Equality::column).collect(Collectors.toSet()))) {
       throw Queries.refusal("a primary key has changed in PostgreSQL");
     }
-    return all.stream().map(each -> each.with(requireNonNull(key.get(each.column())))).collect(Collectors.joining(" AND "));
+    return all.stream()
+        .map(each -> each.with(requireNonNull(key.get(each.column()))))
+        .collect(Collectors.joining(" AND "));
   }
 
-  private void fetch(FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
+  private void fetch(
+      FollowedTable table, Map<String, String> key, int[] columns, UpstreamCommit commit)
       throws SQLException {
     Connection connection = catalog.connection();
     long oid = table.copied.marks().oid();
@@ -110,7 +116,7 @@ final class MovedValues implements FollowedTable.Lender {
     boolean isExact = false;
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
       Wire.requireWhole(line[line.length - 1] == '\n', table.table);
- bytes += line.length;
+      bytes += line.length;
       isExact = line[0] == 't';
       CopyLines.addValues(line, 2, columns, table.rows());
     }

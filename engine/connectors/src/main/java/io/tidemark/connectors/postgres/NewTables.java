@@ -102,8 +102,9 @@ final class NewTables implements AutoCloseable {
       var _ = slot.take(millis);
       Slot.Exported snapshot = Slot.create(exporter, slot.options().slot(), true);
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
-      TableCopy.Prepared prepared = copy.prepare(table, oid, state.tables().get(table.id()), _ -> false);
- return new Outcome(table, copy.copy(prepared, state.events(), isNew), null);
+      TableCopy.Prepared prepared =
+          copy.prepare(table, oid, state.tables().get(table.id()), _ -> false);
+      return new Outcome(table, copy.copy(prepared, state.events(), isNew), null);
     } catch (SqlException e) {
       return new Outcome(table, null, e.getMessage());
     } catch (SQLException e) {

@@ -1,9 +1,8 @@
 package io.tidemark.connectors.postgres;
 
-import java.sql.SQLException;
-import com.google.common.net.InetAddresses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.InetAddresses;
 import io.tidemark.connectors.SourceOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.sql.SQLException;
 import java.util.Base64;
 import java.util.Properties;
 import javax.net.ssl.KeyManager;
@@ -32,7 +32,7 @@ import org.postgresql.ssl.WrappedFactory;
  */
 public final class PemSockets extends WrappedFactory {
   private static final String MODE = "ssl_mode";
- private static final String AUTHORITIES = "ssl_ca";
+  private static final String AUTHORITIES = "ssl_ca";
   private static final String CERTIFICATE = "ssl_certificate";
   private static final String KEY = "ssl_key";
 
@@ -47,9 +47,12 @@ public final class PemSockets extends WrappedFactory {
   static void configure(SourceOptions options, String host, Properties login) {
     boolean isLocal =
         host.equalsIgnoreCase("localhost")
-            || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
-    String mode = options.choice(MODE, "verify-full", "verify-ca", "require", "prefer", "allow", "disable");
-    PGProperty.SSL_MODE.set(login, isLocal && options.optionalText(MODE).isEmpty() ? "prefer" : mode);
+            || (InetAddresses.isInetAddress(host)
+                && InetAddresses.forString(host).isLoopbackAddress());
+    String mode =
+        options.choice(MODE, "verify-full", "verify-ca", "require", "prefer", "allow", "disable");
+    PGProperty.SSL_MODE.set(
+        login, isLocal && options.optionalText(MODE).isEmpty() ? "prefer" : mode);
     PGProperty.SSL_FACTORY.set(login, PemSockets.class.getName());
     options.optionalText(AUTHORITIES).ifPresent(pem -> login.setProperty(AUTHORITIES, pem));
     options

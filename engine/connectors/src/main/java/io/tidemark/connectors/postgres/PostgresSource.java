@@ -26,7 +26,10 @@ public final class PostgresSource {
   /** For how long a short query may go unanswered. */
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** Neither the text of values nor the time for a copy may depend on the server's or the login's defaults. */
+  /**
+   * Neither the text of values nor the time for a copy may depend on the server's or the login's
+   * defaults.
+   */
   private static final String SETTINGS =
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 3;
@@ -38,7 +41,7 @@ public final class PostgresSource {
       """;
 
   final Relation.Source definition;
- final String name;
+  final String name;
   final String publication;
   final SlotOptions slot;
   private final String url;
@@ -51,7 +54,7 @@ public final class PostgresSource {
           "a PostgreSQL source has no columns: leave them out, and CREATE TABLE ... FROM SOURCE");
     }
     definition = source;
- name = source.name();
+    name = source.name();
     slot = SlotOptions.of(source);
     SourceOptions options = new SourceOptions(SlotOptions.written(source.options()));
     var _ = options.text("connector");
@@ -154,7 +157,7 @@ public final class PostgresSource {
     Connection connection = requireNonNull(new Driver().connect(url, properties));
     try {
       Wire.guard(connection);
- Queries.run(connection, SETTINGS);
+      Queries.run(connection, SETTINGS);
       return connection;
     } catch (SQLException e) {
       connection.close();
@@ -165,6 +168,7 @@ public final class PostgresSource {
   private SqlException failure(SQLException cause) {
     return new SqlException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "source \"%s\" cannot use its database: %s%s".formatted(name, Queries.reasonOf(cause), PemSockets.hintFor(cause)));
+        "source \"%s\" cannot use its database: %s%s"
+            .formatted(name, Queries.reasonOf(cause), PemSockets.hintFor(cause)));
   }
 }

@@ -59,8 +59,8 @@ final class Queries {
   }
 
   /**
-   * Returns whether a failure is one of the connection, of a restart, of a passing shortage, or of a race for a lock or a
-   * slot.
+   * Returns whether a failure is one of the connection, of a restart, of a passing shortage, or of
+   * a race for a lock or a slot.
    */
   static boolean passes(SQLException failure) {
     String state = failure.getSQLState();

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.Relation;
@@ -12,12 +11,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps asking PostgreSQL where its log ends. That says something of the tables only once the server
- * is known to have their history, which its slot shows: no reader confirms a position to another.
+ * Keeps asking PostgreSQL where its log ends. That says something of the tables only once the
+ * server is known to have their history, which its slot shows: no reader confirms a position to
+ * another.
  */
 public final class SlotMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SlotMonitor.class);
@@ -49,9 +50,9 @@ public final class SlotMonitor implements SourceMonitor {
     PostgresSource upstream = new PostgresSource(source);
     while (true) {
       try (Connection connection = crew.keep(upstream.connect())) {
- Server server = new Server(connection);
- while (true) {
- latest = server.ask();
+        Server server = new Server(connection);
+        while (true) {
+          latest = server.ask();
           Thread.sleep(ROUND.minusNanos(Math.floorMod(clock.nanos(), ROUND.toNanos())));
         }
       } catch (SQLException e) {
@@ -88,7 +89,8 @@ public final class SlotMonitor implements SourceMonitor {
       if (hasHistoryOf(read)) {
         sighting = new Sighting(SlotOptions.CONNECTOR, 1, askedMillis);
       }
-      return new Found(SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
+      return new Found(
+          SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
     }
 
     private boolean hasHistoryOf(SlotState read) throws SQLException {
@@ -100,8 +102,8 @@ public final class SlotMonitor implements SourceMonitor {
     }
 
     /**
-     * Beside an open transaction, the log on disk can end with a page, inside a record. No slot gets
-     * there until something commits, so this does.
+     * Beside an open transaction, the log on disk can end with a page, inside a record. No slot
+     * gets there until something commits, so this does.
      */
     private void completeRecordAt(long lsn) throws SQLException {
       if (lsn % PAGE_BYTES == 0 && lsn == seenLsn && lsn != nudgedLsn) {

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import io.tidemark.plan.source.WayOn;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceReader;
@@ -102,9 +101,11 @@ public final class SlotReader implements SourceReader {
       } catch (SQLException e) {
         doubts = Set.of();
         if (Queries.isOfData(e)) {
-          return stop(own, "PostgreSQL cannot send a value: " + Queries.reasonOf(e) + "; change it there first");
- }
- note(own, null, e);
+          return stop(
+              own,
+              "PostgreSQL cannot send a value: " + Queries.reasonOf(e) + "; change it there first");
+        }
+        note(own, null, e);
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Source {} cannot read its slot", source.name, e);
         note(own, null, e);
@@ -115,10 +116,7 @@ public final class SlotReader implements SourceReader {
   }
 
   private boolean stop(Crew own, @Nullable String cause) {
-    note(
-        own,
-        cause + ". " + WayOn.byNewSnapshot(source.definition.qualifiedName()),
-        null);
+    note(own, cause + ". " + Advice.byNewSnapshot(source.definition.qualifiedName()), null);
     own.close();
     return false;
   }

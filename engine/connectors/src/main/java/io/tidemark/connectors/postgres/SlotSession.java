@@ -1,7 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Callable;
 import com.google.common.collect.Maps;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotOrders;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.postgresql.PGConnection;
@@ -92,7 +92,10 @@ final class SlotSession {
         slot.drop();
         onReady.run();
         SlotState old = state;
- state = watching(control, () -> copyAll(old, server, Slot.create(replication, source.slot.slot(), false)));
+        state =
+            watching(
+                control,
+                () -> copyAll(old, server, Slot.create(replication, source.slot.slot(), false)));
       }
       long confirmedLsn = slot.confirmedUpTo(state.lsn());
       state = TableReview.atStart(state, copiedIn(state), doubts, catalog);
@@ -103,7 +106,8 @@ final class SlotSession {
   }
 
   /** Does work that may rightly wait for long, and fails once the server no longer answers. */
-  private <T> T watching(Connection control, Callable<T> work) throws SQLException, InterruptedException {
+  private <T> T watching(Connection control, Callable<T> work)
+      throws SQLException, InterruptedException {
     Future<T> result = crew.start(work);
     try {
       while (!Crew.endsWithin(result, Duration.ofNanos(QUIET_NANOS))) {
@@ -124,14 +128,19 @@ final class SlotSession {
   }
 
   /** Copies the tables that have had rows, under the snapshot of a new slot. */
-  private SlotState copyAll(
-      SlotState old, UpstreamServer server, Slot.Exported snapshot) throws SQLException, InterruptedException {
+  private SlotState copyAll(SlotState old, UpstreamServer server, Slot.Exported snapshot)
+      throws SQLException, InterruptedException {
     SortedMap<RelationId, CopiedTable> copied = new TreeMap<>();
     try (Connection lead = crew.keep(source.connect())) {
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
       List<TableCopy.Prepared> all = new ArrayList<>();
       for (Relation.SourceTable table : copiedIn(old)) {
-        all.add(copy.prepare(table, copy.catalog().oidOf(table), old.tables().get(table.id()), column -> source.isSpare(table, column)));
+        all.add(
+            copy.prepare(
+                table,
+                copy.catalog().oidOf(table),
+                old.tables().get(table.id()),
+                column -> source.isSpare(table, column)));
       }
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, old.withIsTorn(!all.isEmpty())));
       for (TableCopy.Prepared table : all) {
@@ -143,8 +152,8 @@ final class SlotSession {
         .snapshot(source.slot.snapshot())
         .server(server.identity())
         .lsn(snapshot.lsn())
- // No transaction is like this, so an older copy's slot that begins earlier is refused.
- .last(new SlotState.UpstreamCommit(snapshot.lsn() - 1, 0, 0))
+        // No transaction is like this, so an older copy's slot that begins earlier is refused.
+        .last(new SlotState.UpstreamCommit(snapshot.lsn() - 1, 0, 0))
         // The offset rises, so that a wait can tell the new rows from the old.
         .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
         .events(old.events())
@@ -242,12 +251,15 @@ final class SlotSession {
   /**
    * A status also keeps the server from giving up on a reader that has no room.
    *
-   * @param isLevel until then, the slot's position is all that can show the server to be an older copy
+   * @param isLevel until then, the slot's position is all that can show the server to be an older
+   *     copy
    */
-  private void confirm(PGReplicationStream stream, boolean isLevel, boolean evenIfSame) throws SQLException {
+  private void confirm(PGReplicationStream stream, boolean isLevel, boolean evenIfSame)
+      throws SQLException {
     SlotState committed = orders.get().committed();
     boolean isNews =
-        isLevel && committed.snapshot() == source.slot.snapshot()
+        isLevel
+            && committed.snapshot() == source.slot.snapshot()
             && committed.lsn() > stream.getLastFlushedLSN().asLong();
     if (isNews) {
       stream.setFlushedLSN(LogSequenceNumber.valueOf(committed.lsn()));

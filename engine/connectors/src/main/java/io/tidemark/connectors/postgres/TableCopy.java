@@ -1,7 +1,5 @@
 package io.tidemark.connectors.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotState.CopiedTable;
 import io.tidemark.plan.progress.TableMarks;
@@ -11,7 +9,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -55,10 +55,16 @@ final class TableCopy {
   }
 
   /** Takes the columns that may become NULL, besides those that the table's last copy lacked. */
-  Prepared prepare(Relation.SourceTable table, long oid, @Nullable CopiedTable last, IntPredicate isSpare) throws SQLException {
+  Prepared prepare(
+      Relation.SourceTable table, long oid, @Nullable CopiedTable last, IntPredicate isSpare)
+      throws SQLException {
     UpstreamCatalog catalog = catalog();
     UpstreamTable upstream = catalog.table(oid, table);
-    TableMarks marks = upstream.marksFor(table, isSpare.or(column -> last != null && last.marks().numbers().get(column) == 0), catalog);
+    TableMarks marks =
+        upstream.marksFor(
+            table,
+            isSpare.or(column -> last != null && last.marks().numbers().get(column) == 0),
+            catalog);
     Queries.run(lead, "LOCK TABLE ONLY " + upstream.name() + " IN ACCESS SHARE MODE");
     // To an older snapshot, a table that has since been rewritten looks empty.
     if (Queries.number(lead, "SELECT pg_relation_filenode(?::regclass)", upstream.name())
@@ -131,7 +137,7 @@ final class TableCopy {
     long bytes = 0;
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
       Wire.requireWhole(line[line.length - 1] == '\n', table.table);
- CopyLines.addValues(line, 0, columns, rows);
+      CopyLines.addValues(line, 0, columns, rows);
       rows.endRow(null);
       bytes += line.length + Vector.ROW_BYTES * (columns.length + 4);
       if (rows.size() >= Handoff.CHUNK_ROWS || bytes >= Handoff.CHUNK_BYTES) {

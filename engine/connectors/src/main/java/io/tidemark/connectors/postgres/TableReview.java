@@ -11,7 +11,6 @@ import io.tidemark.types.RelationId;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,7 +44,8 @@ final class TableReview {
       UpstreamCatalog catalog)
       throws SQLException {
     SortedMap<RelationId, CopiedTable> tables = new TreeMap<>(state.tables());
-    UpstreamCatalog.Survey found = catalog.survey(tables.values().stream().map(CopiedTable::marks).toList());
+    UpstreamCatalog.Survey found =
+        catalog.survey(tables.values().stream().map(CopiedTable::marks).toList());
     for (Relation.SourceTable table : copied) {
       CopiedTable before = requireNonNull(tables.get(table.id()));
       if (doubts.contains(table.id())) {
@@ -76,7 +76,7 @@ final class TableReview {
               .formatted(table.upstreamSchema(), table.upstreamName()));
     }
     upstream.requireNoNamesake(table, catalog);
- UpstreamCatalog.TypeParts parts = requireNonNull(found.parts().get(before.types()));
+    UpstreamCatalog.TypeParts parts = requireNonNull(found.parts().get(before.types()));
     TableMarks now = upstream.marksAfter(before, table, parts);
     boolean hasNewLabels = now.labelCount() > before.labelCount();
     boolean usesNewLabel =

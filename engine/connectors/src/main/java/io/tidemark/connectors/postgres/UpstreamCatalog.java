@@ -1,10 +1,9 @@
 package io.tidemark.connectors.postgres;
 
-import io.tidemark.plan.catalog.QualifiedName;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.TableMarks;
 import io.tidemark.types.Column;
@@ -16,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,10 @@ record UpstreamCatalog(Connection connection, String publication) {
       ORDER BY c.oid, a.attnum\
       """;
 
-  /** The fields and the labels, with their versions and the oldest first, within each numbered set of types. */
+  /**
+   * The fields and the labels, with their versions and the oldest first, within each numbered set
+   * of types.
+   */
   private static final String PARTS =
       """
       WITH RECURSIVE within(number, type) AS (
@@ -101,11 +104,14 @@ record UpstreamCatalog(Connection connection, String publication) {
   /** How a query compares a column of a key with a value. */
   record Equality(String column, String operator, String type) {
     String with(String value) {
-      return "%s::%s %s %s::%2$s".formatted(Queries.identifier(column), type, operator, Queries.literal(value));
+      return "%s::%s %s %s::%2$s"
+          .formatted(Queries.identifier(column), type, operator, Queries.literal(value));
     }
   }
 
-  /** What some tables are like now, by their oids, and the parts of their {@link TableMarks#types}. */
+  /**
+   * What some tables are like now, by their oids, and the parts of their {@link TableMarks#types}.
+   */
   record Survey(Map<Long, UpstreamTable> tables, Map<List<Long>, TypeParts> parts) {}
 
   /** What the text of values of enums and composite types depends on. */
@@ -124,7 +130,11 @@ record UpstreamCatalog(Connection connection, String publication) {
   }
 
   List<Equality> equalitiesOf(long oid) throws SQLException {
-    return Queries.all(connection, EQUALITIES, row -> new Equality(row.getString(1), row.getString(2), row.getString(3)), oid);
+    return Queries.all(
+        connection,
+        EQUALITIES,
+        row -> new Equality(row.getString(1), row.getString(2), row.getString(3)),
+        oid);
   }
 
   /** Takes two queries at most, however many tables there are. */
@@ -171,7 +181,7 @@ record UpstreamCatalog(Connection connection, String publication) {
     return new UpstreamTable(
         row.getLong("oid"),
         row.getString("name"),
- new QualifiedName(row.getString("nspname"), row.getString("relname")),
+        new QualifiedName(row.getString("nspname"), row.getString("relname")),
         row.getLong("relfilenode"),
         row.getLong("reltoastrelid"),
         row.getInt("relnatts"),
@@ -205,7 +215,10 @@ record UpstreamCatalog(Connection connection, String publication) {
     List<Long> oids = new ArrayList<>();
     for (List<Long> types : tables) {
       List<Long> own =
-          types.stream().map(type -> type >>> Integer.SIZE).filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID).toList();
+          types.stream()
+              .map(type -> type >>> Integer.SIZE)
+              .filter(oid -> oid >= UpstreamTypes.FIRST_USER_OID)
+              .toList();
       if (own.isEmpty()) {
         parts.put(types, new TypeParts(List.of(), List.of(), List.of()));
       } else {

@@ -1,25 +1,24 @@
 package io.tidemark.connectors.postgres;
 
-import io.tidemark.plan.source.WayOn;
-import io.tidemark.types.Widenings;
-import io.tidemark.plan.catalog.QualifiedName;
-import static java.util.Objects.requireNonNull;
-import java.util.function.IntPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.TableMarks;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.Widenings;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 record UpstreamTable(
     long oid,
     String name,
- QualifiedName plainName,
- long file,
+    QualifiedName plainName,
+    long file,
     long toast,
     int width,
     long key,
@@ -66,18 +65,21 @@ record UpstreamTable(
     if (!plainName.equals(new QualifiedName(ours.upstreamSchema(), ours.upstreamName()))) {
       long namesake = catalog.oidOf(ours);
       if (namesake != 0 && namesake != oid) {
-        throw problem("was %s.%s, and another has that name now".formatted(ours.upstreamSchema(), ours.upstreamName()));
+        throw problem(
+            "was %s.%s, and another has that name now"
+                .formatted(ours.upstreamSchema(), ours.upstreamName()));
       }
     }
   }
 
   /**
-   * Matches our table's columns by name, for a copy. It throws unless all their values will fit, since
-   * a copy that fails half way leaves neither the old rows nor the new.
+   * Matches our table's columns by name, for a copy. It throws unless all their values will fit,
+   * since a copy that fails half way leaves neither the old rows nor the new.
    *
    * @param mayBeGone those of our columns that may become NULL
    */
-  TableMarks marksFor(Relation.SourceTable ours, IntPredicate mayBeGone, UpstreamCatalog catalog) throws SQLException {
+  TableMarks marksFor(Relation.SourceTable ours, IntPredicate mayBeGone, UpstreamCatalog catalog)
+      throws SQLException {
     requireNoNamesake(ours, catalog);
     List<Optional<Attribute>> matches =
         ours.columns().stream()
@@ -100,8 +102,7 @@ record UpstreamTable(
         matches.stream().map(each -> each.map(Attribute::number).orElse(0)).toList();
     if (!Set.copyOf(keyNumbers)
         .equals(ours.primaryKey().stream().map(numbers::get).collect(Collectors.toSet()))) {
-      throw problem(
-          "has another primary key; " + wayToAnotherTable(ours));
+      throw problem("has another primary key; " + wayToAnotherTable(ours));
     }
     List<Long> types = matches.stream().map(each -> each.map(Attribute::type).orElse(0L)).toList();
     return marks(numbers, types, requireNonNull(catalog.partsOf(List.of(types)).get(types)));
@@ -117,13 +118,14 @@ record UpstreamTable(
                   column.name(),
                   TypeNames.declared(column.type()),
                   Widenings.holds(theirs, column.type())
-                      ? WayOn.byWidening(ours.qualifiedName(), column.name(), theirs)
+                      ? Advice.byWidening(ours.qualifiedName(), column.name(), theirs)
                       : wayToAnotherTable(ours)));
     }
   }
 
   private static String wayToAnotherTable(Relation.SourceTable ours) {
-    return "change it back, or move the views over \"%s\" to a table of a new source and drop it".formatted(ours.name());
+    return "change it back, or move the views over \"%s\" to a table of a new source and drop it"
+        .formatted(ours.name());
   }
 
   /** Returns the marks as they are now, or throws what has happened that the stream cannot show. */
@@ -139,7 +141,7 @@ record UpstreamTable(
                 .formatted(column));
       }
       if (now != null && now.type != before.types().get(i)) {
- requireFit(now, ours.columns().get(i), ours);
+        requireFit(now, ours.columns().get(i), ours);
         throw problem("has had the type of its column \"%s\" altered".formatted(column));
       }
     }

@@ -1,10 +1,9 @@
 package io.tidemark.connectors.postgres;
 
-import io.tidemark.types.Widenings;
-import java.util.Map;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
-import java.util.List;
+import io.tidemark.types.Widenings;
+import java.util.Map;
 import java.util.Optional;
 
 /** Gives PostgreSQL's types their counterparts. */
@@ -19,7 +18,13 @@ final class UpstreamTypes {
   private static final int HEADER = 4;
 
   private static final Map<SqlType, SqlType> INTEGERS =
-      Map.of(SqlType.SMALLINT, SqlType.numeric(5, 0), SqlType.INTEGER, SqlType.numeric(10, 0), SqlType.BIGINT, SqlType.numeric(19, 0));
+      Map.of(
+          SqlType.SMALLINT,
+          SqlType.numeric(5, 0),
+          SqlType.INTEGER,
+          SqlType.numeric(10, 0),
+          SqlType.BIGINT,
+          SqlType.numeric(19, 0));
 
   private UpstreamTypes() {}
 

@@ -16,8 +16,8 @@ import org.postgresql.core.VisibleBufferedInputStream;
 
 /**
  * Passes the server's messages on to the driver, and of a row that is too long only the beginning.
- * The driver allocates whatever a message announces, up to 1 GB, which would end node after node. It
- * has no setting for that, and no public way to what it has decrypted.
+ * The driver allocates whatever a message announces, up to 1 GB, which would end node after node.
+ * It has no setting for that, and no public way to what it has decrypted.
  */
 final class Wire extends InputStream {
   static final long LONGEST_ROW_BYTES = Math.max(16 << 20, NewTables.ROOM_BYTES / 2);
@@ -45,8 +45,8 @@ final class Wire extends InputStream {
   }
 
   /**
-   * Takes a connection that is between two messages. A copy has no timeout, so it also has the kernel
-   * find out within a minute that the host, or a firewall, has forgotten the connection.
+   * Takes a connection that is between two messages. A copy has no timeout, so it also has the
+   * kernel find out within a minute that the host, or a firewall, has forgotten the connection.
    */
   static void guard(Connection connection) throws SQLException {
     try {
@@ -100,7 +100,9 @@ final class Wire extends InputStream {
     return count;
   }
 
-  /** A timeout in here loses nothing. The driver provokes those to see whether a message has come. */
+  /**
+   * A timeout in here loses nothing. The driver provokes those to see whether a message has come.
+   */
   private boolean beginMessage() throws IOException {
     if (!in.ensureBytes(header.capacity())) {
       return false;

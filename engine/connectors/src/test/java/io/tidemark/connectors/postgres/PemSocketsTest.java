@@ -23,7 +23,8 @@ class PemSocketsTest {
   })
   void aServerBeyondThisMachineMustByDefaultProveItsName(String host, String given, String mode) {
     Properties login = new Properties();
-    PemSockets.configure(new SourceOptions(given == null ? Map.of() : Map.of("ssl_mode", given)), host, login);
+    PemSockets.configure(
+        new SourceOptions(given == null ? Map.of() : Map.of("ssl_mode", given)), host, login);
     assertThat(PGProperty.SSL_MODE.getOrDefault(login)).isEqualTo(mode);
   }
 }

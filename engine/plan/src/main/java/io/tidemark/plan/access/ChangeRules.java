@@ -47,7 +47,7 @@ record ChangeRules(Catalog catalog, Rights rights) {
               .ifPresent(_ -> requireOnSchema(rights, Privilege.CREATE, rename.target().schema()));
       case Statement.AddColumns change -> owned(change.widened().id());
       case Statement.WidenColumns(Relation.Source source, _, _, _) -> reconnect(source);
- case Statement.WidenColumns change -> owned(change.source().id());
+      case Statement.WidenColumns change -> owned(change.source().id());
       case Statement.ReconnectSource change -> reconnect(change.source());
       case Statement.PauseSource pause -> {
         owned(pause.name());

@@ -22,7 +22,7 @@ public final class DdlWords {
           "CREATE " + ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _ -> "ALTER SOURCE";
- case Statement.WidenColumns change -> "ALTER " + ObjectKind.of(change.source()).keywords();
+      case Statement.WidenColumns change -> "ALTER " + ObjectKind.of(change.source()).keywords();
       case Statement.AlterView _ -> "ALTER MATERIALIZED VIEW";
       case Statement.AlterSink _ -> "ALTER SINK";
       case Statement.ChangeBackup change -> change.verb() + " BACKUP";

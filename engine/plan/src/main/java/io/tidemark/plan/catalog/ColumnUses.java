@@ -16,7 +16,7 @@ public final class ColumnUses {
   private final boolean withNullTests;
   private final Set<Use> uses = new HashSet<>();
   private final Set<Use> ofSourceTables = new HashSet<>();
- private final Set<List<Object>> visited = new HashSet<>();
+  private final Set<List<Object>> visited = new HashSet<>();
 
   /**
    * One such column.
@@ -109,8 +109,9 @@ public final class ColumnUses {
     if (relation instanceof Relation.View view && visited.add(List.of(id, needs))) {
       visit(view.plan(), needs, id);
     } else if (relation instanceof Relation.SourceTable table) {
- needs.any.stream().forEach(column -> ofSourceTables.add(new Use(id, table.columns().get(column).name())));
- } else if (relation instanceof Relation.Source source) {
+      needs.any.stream()
+          .forEach(column -> ofSourceTables.add(new Use(id, table.columns().get(column).name())));
+    } else if (relation instanceof Relation.Source source) {
       RelationId holder = reader == null || Upserts.feed(source) ? id : reader;
       (withNullTests ? needs.any : needs.values)
           .stream()

@@ -411,7 +411,8 @@ public sealed interface Statement
   }
 
   /**
-   * ALTER COLUMN … TYPE, of a source or of one's table. The next step of its transaction replaces the readers.
+   * ALTER COLUMN … TYPE, of a source or of one's table. The next step of its transaction replaces
+   * the readers.
    *
    * @param source has the new types
    * @param earlier the columns that it had when the statement was bound
@@ -419,18 +420,12 @@ public sealed interface Statement
    * @param recounted see {@link io.tidemark.plan.ddl.RecountedColumns}
    */
   record WidenColumns(
- Relation source,
-      List<Column> earlier,
-      List<RelationId> readers,
-      List<Integer> recounted)
+      Relation source, List<Column> earlier, List<RelationId> readers, List<Integer> recounted)
       implements Ddl {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
       return new WidenColumns(
- source.renumbered(ids),
-          earlier,
-          readers.stream().map(ids).toList(),
-          recounted);
+          source.renumbered(ids), earlier, readers.stream().map(ids).toList(), recounted);
     }
   }
 

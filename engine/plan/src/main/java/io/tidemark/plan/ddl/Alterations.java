@@ -38,10 +38,14 @@ final class Alterations {
     List<Relation> readers = catalog.withDependents(wide.id()).stream().skip(1).toList();
     Targets.refuseIfBuilding(readers);
     Relation now = catalog.find(wide.id()).orElse(null);
- if (now != null && now.columns().equals(change.earlier())
+    if (now != null
+        && now.columns().equals(change.earlier())
         && readers.stream().map(Relation::id).toList().equals(change.readers())) {
       return catalog.updating(
-          now instanceof Relation.Source source ? FormerLengths.keptIn(source, wide.columns()).widened(wide.columns(), wide.defaults()) : ((Relation.SourceTable) now).withColumns(wide.columns()));
+          now instanceof Relation.Source source
+              ? FormerLengths.keptIn(source, wide.columns())
+                  .widened(wide.columns(), wide.defaults())
+              : ((Relation.SourceTable) now).withColumns(wide.columns()));
     }
     throw Targets.changedMeanwhile(wide);
   }
@@ -84,8 +88,11 @@ final class Alterations {
    */
   private static boolean scansAsDeclared(Rel plan, Catalog catalog) {
     return plan instanceof Rel.Scan(var id, var types)
-        ? catalog.find(id).filter(each -> each instanceof Relation.Source || each instanceof Relation.SourceTable)
-   .map(each -> each.types().stream().limit(types.size()).toList().equals(types)).orElse(true)
+        ? catalog
+            .find(id)
+            .filter(each -> each instanceof Relation.Source || each instanceof Relation.SourceTable)
+            .map(each -> each.types().stream().limit(types.size()).toList().equals(types))
+            .orElse(true)
         : plan.inputs().stream().allMatch(input -> scansAsDeclared(input, catalog));
   }
 }

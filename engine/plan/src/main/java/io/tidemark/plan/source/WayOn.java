@@ -1,8 +1,5 @@
 package io.tidemark.plan.source;
 
-import io.tidemark.types.TypeNames;
-import io.tidemark.types.SqlType;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.types.text.Identifiers;
 
 /** Words the statements with which a stopped source goes on. */
@@ -26,20 +23,5 @@ public final class WayOn {
   public static String pastGap(String source) {
     return "to go on without them, run ALTER SOURCE %s RESUME WITH (history = 'available')"
         .formatted(Identifiers.quoted(source));
-  }
-
-  /** Returns the end of a sentence, for a column of a PostgreSQL source's table. */
-  public static String byWidening(QualifiedName table, String column, SqlType type) {
-    return "run ALTER TABLE %s ALTER COLUMN %s TYPE %s"
-        .formatted(written(table), Identifiers.quoted(column), TypeNames.declared(type));
-  }
-
-  /** Returns the sentence that ends the report of a PostgreSQL source's stop. */
-  public static String byNewSnapshot(QualifiedName source) {
-    return "To copy its tables anew, run ALTER SOURCE %s RESUME WITH (snapshot = 'again')".formatted(written(source));
-  }
-
-  private static String written(QualifiedName name) {
-    return (name.isInPublic() ? "" : Identifiers.quoted(name.schema()) + ".") + Identifiers.quoted(name.name());
   }
 }

@@ -1,19 +1,19 @@
 package io.tidemark.plan.upstream;
 
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.catalog.ColumnUses;
 import io.tidemark.plan.catalog.Catalog;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Set;
+import io.tidemark.plan.catalog.ColumnUses;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,14 +92,18 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
         .filter(Relation.SourceTable.class::isInstance)
         .flatMap(table ->
             IntStream.range(0, table.columns().size())
-                .filter(i -> !uses.contains(new ColumnUses.Use(table.id(), table.columns().get(i).name())))
+                .filter(i ->
+                    !uses.contains(new ColumnUses.Use(table.id(), table.columns().get(i).name())))
                 .mapToObj(i -> wordFor(table.id(), i)))
         .collect(Collectors.joining(" "));
   }
 
-  /** Returns whether the source's snapshot may fill a column with NULL, if PostgreSQL has lost it. */
+  /**
+   * Returns whether the source's snapshot may fill a column with NULL, if PostgreSQL has lost it.
+   */
   public static boolean isSpare(Relation.Source source, RelationId table, int column) {
-    return List.of(source.options().getOrDefault(SPARE, "").split(" ", -1)).contains(wordFor(table, column));
+    return List.of(source.options().getOrDefault(SPARE, "").split(" ", -1))
+        .contains(wordFor(table, column));
   }
 
   private static String wordFor(RelationId table, int column) {

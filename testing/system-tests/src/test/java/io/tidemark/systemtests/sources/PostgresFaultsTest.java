@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.testkit.Waiting.eagerly;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +16,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A PostgreSQL source stays exact while nodes and its server fail, and beside copies of either. */
 @Timeout(300)
@@ -166,7 +165,8 @@ class PostgresFaultsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOlderCopyOfTheServerStopsTheSourceEvenIfItHasWrittenMore(boolean lacksASnapshot, @TempDir Path dir) throws SQLException {
+  void anOlderCopyOfTheServerStopsTheSourceEvenIfItHasWrittenMore(
+      boolean lacksASnapshot, @TempDir Path dir) throws SQLException {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     rig.follow("t");
     server.shutDown("fast");
@@ -177,14 +177,20 @@ class PostgresFaultsTest {
       rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
     }
     rig.assertSame("TABLE t");
-    String read = rig.upstreamRows("SELECT confirmed_flush_lsn FROM pg_replication_slots").getFirst();
+    String read =
+        rig.upstreamRows("SELECT confirmed_flush_lsn FROM pg_replication_slots").getFirst();
     rig.run("ALTER SOURCE shop PAUSE");
     server.shutDown("immediate");
     Commands.run("rm", "-r", server.folder().toString()).checkedOutput();
     Commands.run("mv", dir + "/copy", server.folder().toString()).checkedOutput();
     server.startAgain();
-    rig.upstream("CREATE TABLE unpublished AS SELECT generate_series(1, 2000)", "INSERT INTO t SELECT generate_series(3, 2000)");
-    assertThatThrownBy(() -> rig.run("SET statement_timeout = '2s'", "SELECT wait_for_lsn('shop', '%s')".formatted(read)))
+    rig.upstream(
+        "CREATE TABLE unpublished AS SELECT generate_series(1, 2000)",
+        "INSERT INTO t SELECT generate_series(3, 2000)");
+    assertThatThrownBy(() ->
+            rig.run(
+                "SET statement_timeout = '2s'",
+                "SELECT wait_for_lsn('shop', '%s')".formatted(read)))
         .hasMessageContaining("timeout");
     for (int attempt = 0; attempt < 3; attempt++) {
       rig.run("ALTER SOURCE shop RESUME");
@@ -197,18 +203,24 @@ class PostgresFaultsTest {
 
   @Test
   void aFetchedValueThatTheServerLosesIsNotKept() throws SQLException {
-    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, %s)".formatted(PostgresRig.LARGE));
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, %s)"
+            .formatted(PostgresRig.LARGE));
     rig.follow("t");
     rig.run("ALTER SOURCE shop PAUSE");
-    eventually().until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    eventually()
+        .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
     rig.upstream("UPDATE t SET id = 2");
     // Only these two would write the next commit to the disk.
-    for (String pid : rig.upstreamRows("SELECT pid FROM pg_stat_activity WHERE backend_type IN ('walwriter', 'background writer')")) {
+    for (String pid :
+        rig.upstreamRows(
+            "SELECT pid FROM pg_stat_activity WHERE backend_type IN ('walwriter', 'background writer')")) {
       Commands.run("kill", "-STOP", pid).checkedOutput();
     }
     rig.upstream("SET synchronous_commit = off", "UPDATE t SET body = 'lost'");
     rig.run("ALTER SOURCE shop RESUME");
-    eventually().until(() -> !rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    eventually()
+        .until(() -> !rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
     rig.upstream("SELECT pg_sleep(2)");
     server.shutDown("immediate");
     server.startAgain();

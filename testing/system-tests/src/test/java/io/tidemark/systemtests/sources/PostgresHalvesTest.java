@@ -94,8 +94,12 @@ class PostgresHalvesTest extends PostgresFixture {
 
       rig.upstream("UPDATE stock SET tags = NULL WHERE id = 0");
       try (Connection sql = copy.connect(1)) {
-        assertThatThrownBy(() -> PostgresRig.run(sql, "ALTER SOURCE shop RESUME WITH (snapshot = 'again')")).hasMessageContaining("password");
- PostgresRig.run(sql, "ALTER SOURCE shop SET (password = 'hush')",
+        assertThatThrownBy(
+                () -> PostgresRig.run(sql, "ALTER SOURCE shop RESUME WITH (snapshot = 'again')"))
+            .hasMessageContaining("password");
+        PostgresRig.run(
+            sql,
+            "ALTER SOURCE shop SET (password = 'hush')",
             "ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
         assertThat(Rows.of(sql, "TABLE by_n"))
             .isEqualTo(rig.upstreamRows("SELECT n, count(*) FROM stock GROUP BY n"));

@@ -1,14 +1,13 @@
 package io.tidemark.systemtests.sources;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.tidemark.systemtests.SharedCluster;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.systemtests.SharedCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a migration in PostgreSQL, the statements that a stop advises lead to PostgreSQL's rows. */
+/**
+ * After a migration in PostgreSQL, the statements that a stop advises lead to PostgreSQL's rows.
+ */
 @SharedCluster
 @Timeout(180)
 class PostgresMigrationsTest extends PostgresFixture {
@@ -39,10 +40,12 @@ class PostgresMigrationsTest extends PostgresFixture {
           varchar(4) | text | 'longer than four'
           numeric(4, 1) | numeric(9, 1) | 12345.6
           """)
-  void aWiderKeyIsFollowedOnceItIsWidenedHereToo(String narrow, String wide, String value) throws SQLException {
+  void aWiderKeyIsFollowedOnceItIsWidenedHereToo(String narrow, String wide, String value)
+      throws SQLException {
     rig.upstream(
         "CREATE TABLE first (id int PRIMARY KEY); INSERT INTO first SELECT generate_series(1, 5000)",
-        "CREATE TABLE t (\"Id\" %s PRIMARY KEY, n int); INSERT INTO t VALUES ('1', 1), ('2', 1)".formatted(narrow),
+        "CREATE TABLE t (\"Id\" %s PRIMARY KEY, n int); INSERT INTO t VALUES ('1', 1), ('2', 1)"
+            .formatted(narrow),
         "ALTER PUBLICATION \"For us\" ADD TABLE t");
     rig.follow("first");
     rig.run(
@@ -50,7 +53,8 @@ class PostgresMigrationsTest extends PostgresFixture {
         "CREATE TABLE \"Our.s\".t FROM SOURCE shop (REFERENCE t)",
         "CREATE INDEX ON \"Our.s\".t (n)",
         "CREATE MATERIALIZED VIEW rated AS SELECT \"Id\", rate FROM \"Our.s\".t JOIN rates USING (n)");
-    rig.upstream("ALTER TABLE t ALTER \"Id\" TYPE %s; INSERT INTO t VALUES (%s, 1)".formatted(wide, value));
+    rig.upstream(
+        "ALTER TABLE t ALTER \"Id\" TYPE %s; INSERT INTO t VALUES (%s, 1)".formatted(wide, value));
     String error = rig.awaitStop();
 
     assertThatThrownBy(() -> rig.run(AGAIN)).hasMessageContaining("run ALTER TABLE");
@@ -62,7 +66,8 @@ class PostgresMigrationsTest extends PostgresFixture {
     rig.upstream("UPDATE t SET n = 2 WHERE \"Id\" = " + value);
     rig.catchUp();
     assertThat(rig.rows("TABLE rated")).hasSize(2);
-    assertThat(rig.rows("SELECT \"Id\" FROM \"Our.s\".t WHERE n = 2")).isEqualTo(rig.upstreamRows("SELECT \"Id\" FROM t WHERE n = 2"));
+    assertThat(rig.rows("SELECT \"Id\" FROM \"Our.s\".t WHERE n = 2"))
+        .isEqualTo(rig.upstreamRows("SELECT \"Id\" FROM t WHERE n = 2"));
   }
 
   @Test
@@ -70,9 +75,11 @@ class PostgresMigrationsTest extends PostgresFixture {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY, tags int[])");
     rig.follow("t");
     rig.run("CREATE MATERIALIZED VIEW last AS SELECT max(id) FROM t");
-    rig.upstream("INSERT INTO t SELECT generate_series(1, 100000); INSERT INTO t VALUES (0, '{{1},{2}}')");
+    rig.upstream(
+        "INSERT INTO t SELECT generate_series(1, 100000); INSERT INTO t VALUES (0, '{{1},{2}}')");
     rig.awaitStop();
-    rig.upstream("ALTER TABLE t ALTER id TYPE bigint; UPDATE t SET id = 3000000000, tags = NULL WHERE id = 0");
+    rig.upstream(
+        "ALTER TABLE t ALTER id TYPE bigint; UPDATE t SET id = 3000000000, tags = NULL WHERE id = 0");
 
     followAdvice(catchThrowable(() -> rig.run(AGAIN)).getMessage());
     assertThat(rig.rows("TABLE last")).containsExactly("3000000000");
@@ -87,7 +94,11 @@ class PostgresMigrationsTest extends PostgresFixture {
     rig.upstream("ALTER TABLE t ALTER n TYPE numeric(6, 2); UPDATE t SET n = 1.25");
     assertThat(rig.awaitStop()).contains("a table of a new source");
 
-    rig.run(rig.createSource("next", ""), "CREATE TABLE t2 FROM SOURCE next (REFERENCE t)", total + "t2", "DROP TABLE t");
+    rig.run(
+        rig.createSource("next", ""),
+        "CREATE TABLE t2 FROM SOURCE next (REFERENCE t)",
+        total + "t2",
+        "DROP TABLE t");
     assertThat(rig.rows("TABLE total")).containsExactly("1.25");
     rig.run("DROP SOURCE next CASCADE");
   }
@@ -115,13 +126,16 @@ class PostgresMigrationsTest extends PostgresFixture {
 
   @Test
   void aColumnThatIsRenamedWhileItsTableIsCreatedFailsThat() throws Exception {
-    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, qty int); INSERT INTO t VALUES (1, 5); ALTER PUBLICATION \"For us\" ADD TABLE t");
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, qty int); INSERT INTO t VALUES (1, 5); ALTER PUBLICATION \"For us\" ADD TABLE t");
     rig.follow();
     String create = "CREATE TABLE t FROM SOURCE shop (REFERENCE t)";
     try (Connection migration = rig.connectUpstream()) {
       PostgresRig.run(migration, "BEGIN", "ALTER TABLE t RENAME qty TO units");
       Future<?> creation = rig.start(create);
-      eventually().until(() -> !rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
+      eventually()
+          .until(() ->
+              !rig.upstreamRows("SELECT FROM pg_replication_slots WHERE temporary").isEmpty());
       PostgresRig.run(migration, "COMMIT");
       assertThatThrownBy(creation::get).hasMessageContaining("create the table again");
     }
@@ -131,10 +145,13 @@ class PostgresMigrationsTest extends PostgresFixture {
 
   @Test
   void aNewSnapshotFillsOnlyColumnsWithNullThatNoViewReads() throws SQLException {
-    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, cents int, note text); INSERT INTO t VALUES (1, 5, 'a')");
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, cents int, note text); INSERT INTO t VALUES (1, 5, 'a')");
     rig.follow("t");
-    rig.run("CREATE MATERIALIZED VIEW total AS SELECT sum(cents) FROM t", "CREATE INDEX ON t (cents)");
-    rig.upstream("ALTER TABLE t RENAME cents TO amount; ALTER TABLE t DROP note; INSERT INTO t VALUES (2, 5)");
+    rig.run(
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(cents) FROM t", "CREATE INDEX ON t (cents)");
+    rig.upstream(
+        "ALTER TABLE t RENAME cents TO amount; ALTER TABLE t DROP note; INSERT INTO t VALUES (2, 5)");
     rig.awaitStop();
     assertThatThrownBy(() -> rig.run(AGAIN)).hasMessageContaining("no column \"cents\"");
 

@@ -1,7 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.Future;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /**
  * A cluster with the source {@code shop}, which reads a database of its own with a login that has
@@ -89,10 +89,11 @@ final class PostgresRig implements AutoCloseable {
   }
 
   static Future<?> start(Work work) {
-    FutureTask<?> task = new FutureTask<>(() -> {
-      work.run();
-      return work;
-    });
+    FutureTask<?> task =
+        new FutureTask<>(() -> {
+          work.run();
+          return work;
+        });
     Thread.ofPlatform().daemon().start(task);
     return task;
   }

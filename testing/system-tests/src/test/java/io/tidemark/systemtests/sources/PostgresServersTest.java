@@ -1,21 +1,17 @@
 package io.tidemark.systemtests.sources;
 
-import io.tidemark.systemtests.recovery.Rows;
-import io.tidemark.systemtests.SharedCluster;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.systemtests.recovery.Rows;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers with settings, types and values beyond the usual. */
 @SharedCluster
@@ -29,7 +25,8 @@ class PostgresServersTest extends PostgresFixture {
         "CREATE EXTENSION ltree; CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN temper AS mood; CREATE TYPE pair AS (a int, b text)",
         "ALTER ROLE reader SET array_nulls = off",
         "CREATE TABLE t (a ltree, b text[], c temper, d pair, e varchar(3), f char(3), g int4range, body text, PRIMARY KEY (a, b, c, d, e, f, g) INCLUDE (id), id int)",
-        "INSERT INTO t VALUES ('x.y', '{a,NULL}', 'calm', '(1,)', 'ab', 'ab', '[1,2)', %s)".formatted(PostgresRig.LARGE));
+        "INSERT INTO t VALUES ('x.y', '{a,NULL}', 'calm', '(1,)', 'ab', 'ab', '[1,2)', %s)"
+            .formatted(PostgresRig.LARGE));
     rig.follow("t");
     rig.upstream("UPDATE t SET a = 'x.z'");
     rig.assertSame("TABLE t");
@@ -59,7 +56,8 @@ class PostgresServersTest extends PostgresFixture {
     rig.follow("t");
     rig.upstream(insert.formatted("files") + "; INSERT INTO t VALUES (2, 'short')");
     rig.assertSame("TABLE t");
-    assertThatThrownBy(() -> rig.run("CREATE TABLE files FROM SOURCE shop (REFERENCE files)")).hasMessageContaining("shorten it");
+    assertThatThrownBy(() -> rig.run("CREATE TABLE files FROM SOURCE shop (REFERENCE files)"))
+        .hasMessageContaining("shorten it");
 
     rig.upstream(insert.formatted("t"));
     assertThat(rig.awaitStop()).contains("shorten it");
@@ -71,19 +69,24 @@ class PostgresServersTest extends PostgresFixture {
   /** The snapshot waits for an open transaction meanwhile. */
   @Test
   void aNewSnapshotOutlastsIdleTimeoutsAndBeginsAgainOnceItsServerIsGone() throws Exception {
-    rig.upstream("CREATE TABLE t (id int PRIMARY KEY); ALTER ROLE reader SET idle_session_timeout = '500ms'");
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY); ALTER ROLE reader SET idle_session_timeout = '500ms'");
     rig.follow("t");
     String waiting = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'";
     Future<?> snapshot;
     try (Connection open = rig.connectUpstream()) {
       PostgresRig.run(open, "BEGIN", "INSERT INTO t VALUES (1)");
       snapshot = rig.start(AGAIN);
-      List<String> first = eventually().until(() -> rig.upstreamRows(waiting), found -> !found.isEmpty());
+      List<String> first =
+          eventually().until(() -> rig.upstreamRows(waiting), found -> !found.isEmpty());
       rig.upstream("SELECT pg_sleep(3)");
       assertThat(rig.upstreamRows(waiting)).isEqualTo(first);
 
-      rig.upstream("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark'");
-      eventually().until(() -> rig.upstreamRows(waiting), found -> !found.isEmpty() && !found.equals(first));
+      rig.upstream(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tidemark'");
+      eventually()
+          .until(
+              () -> rig.upstreamRows(waiting), found -> !found.isEmpty() && !found.equals(first));
       PostgresRig.run(open, "COMMIT");
     }
     snapshot.get();
@@ -95,12 +98,19 @@ class PostgresServersTest extends PostgresFixture {
     rig.upstream("CREATE TABLE t (id int PRIMARY KEY)");
     rig.follow("t");
     rig.run("ALTER SOURCE shop PAUSE");
-    eventually().until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
+    eventually()
+        .until(() -> rig.upstreamRows("SELECT FROM pg_replication_slots WHERE active").isEmpty());
     rig.upstream("INSERT INTO t SELECT generate_series(1, 5000)");
-    rig.upstream("ALTER SYSTEM SET synchronous_standby_names = 'away'", "SELECT pg_reload_conf()", "CHECKPOINT");
+    rig.upstream(
+        "ALTER SYSTEM SET synchronous_standby_names = 'away'",
+        "SELECT pg_reload_conf()",
+        "CHECKPOINT");
     try {
       var _ = PostgresRig.start(() -> rig.upstream("INSERT INTO t VALUES (0)"));
-      eventually().until(() -> !rig.upstreamRows("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'").isEmpty());
+      eventually()
+          .until(() ->
+              !rig.upstreamRows("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                  .isEmpty());
       rig.run("ALTER SOURCE shop RESUME");
       eventually().until(() -> rig.rows("SELECT count(*) FROM t").contains("5000"));
     } finally {
@@ -120,11 +130,13 @@ class PostgresServersTest extends PostgresFixture {
       rig.catchUp();
       String isCompleted = "SELECT pg_snapshot_xmax(pg_current_snapshot()) > '%s'".formatted(own);
       // The server's own next record, within 15 s, may have come first.
-      eventually().until(() -> {
-        boolean done = rig.upstreamRows(isCompleted).contains("t");
-        PostgresRig.run(open, "INSERT INTO u SELECT generate_series(1, 300)", "SELECT pg_sleep(1)");
-        return done;
-      });
+      eventually()
+          .until(() -> {
+            boolean done = rig.upstreamRows(isCompleted).contains("t");
+            PostgresRig.run(
+                open, "INSERT INTO u SELECT generate_series(1, 300)", "SELECT pg_sleep(1)");
+            return done;
+          });
     }
   }
 

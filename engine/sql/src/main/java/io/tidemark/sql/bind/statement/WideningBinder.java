@@ -28,7 +28,7 @@ final class WideningBinder {
 
   static Statement bind(WidenColumnsContext alter, Binding binding) {
     ObjectKind kind = DefinitionBinder.kindOf(alter.kind);
- Statement nothing = new SessionStatement.Nothing("ALTER " + kind.keywords());
+    Statement nothing = new SessionStatement.Nothing("ALTER " + kind.keywords());
     Catalog catalog = binding.catalog();
     QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && catalog.find(name).isEmpty()) {
@@ -38,18 +38,20 @@ final class WideningBinder {
     Relation relation = binding.relation(alter.qualifiedName());
     binding.authorizer().requireOwner(relation);
     kind.require(relation);
- if (!(relation instanceof Relation.Source || relation instanceof Relation.SourceTable)) {
-   throw Errors.of(SqlState.FEATURE_NOT_SUPPORTED, "only the columns of a source, or of a table from a source, can change their types");
- }
- List<Column> columns = new ArrayList<>(relation.columns());
+    if (!(relation instanceof Relation.Source || relation instanceof Relation.SourceTable)) {
+      throw Errors.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "only the columns of a source, or of a table from a source, can change their types");
+    }
+    List<Column> columns = new ArrayList<>(relation.columns());
     alter.newType().forEach(change -> widen(columns, change, name.toString()));
     if (columns.equals(relation.columns())) {
- return nothing;
- }
- if (relation instanceof Relation.SourceTable table) {
-   return withReaders(table, table.withColumns(List.copyOf(columns)), catalog);
- }
- Relation.Source source = (Relation.Source) relation;
+      return nothing;
+    }
+    if (relation instanceof Relation.SourceTable table) {
+      return withReaders(table, table.withColumns(List.copyOf(columns)), catalog);
+    }
+    Relation.Source source = (Relation.Source) relation;
     List<ColumnDefault> defaults =
         source.defaults().stream()
             .map(each -> each.widenedTo(columns.get(each.column()).type()))
@@ -83,8 +85,7 @@ final class WideningBinder {
     columns.set(position, new Column(name, type));
   }
 
-  private static Statement.Ddl withReaders(
-      Relation old, Relation wide, Catalog seen) {
+  private static Statement.Ddl withReaders(Relation old, Relation wide, Catalog seen) {
     // A build may have been refused since this catalog's epoch, so only the commit minds builds.
     List<Relation> dependents = seen.withDependents(old.id()).stream().skip(1).toList();
     Catalog catalog =
