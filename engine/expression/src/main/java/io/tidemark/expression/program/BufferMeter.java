@@ -9,7 +9,7 @@ import io.tidemark.types.Vector;
 import java.util.function.LongConsumer;
 
 /**
- * Adds up the results that a program's steps hold. Each step keeps to a limit of its own, but a
+ * Adds up a program's steps and the results that they hold. Each step keeps to a limit of its own, but a
  * statement can have thousands of them.
  */
 final class BufferMeter {
@@ -23,11 +23,13 @@ final class BufferMeter {
   private static final int ROW_BYTES = 12;
 
   private final LongConsumer charge;
+  private final long stepBytes;
   private long heldBytes;
   private long chargedBytes;
 
   /** {@code charge} takes each change in the bytes that are held, and may refuse by throwing. */
-  BufferMeter(LongConsumer charge) {
+  BufferMeter(LongConsumer charge, long stepBytes) {
+    this.stepBytes = stepBytes;
     this.charge = charge;
   }
 
@@ -46,7 +48,7 @@ final class BufferMeter {
           "the values that the statement computes for one batch of rows take more than %d MB"
               .formatted(MAX_BYTES >> 20));
     }
-    long due = Math.max(0, heldBytes - FREE_BYTES);
+    long due = Math.max(0, stepBytes + heldBytes - FREE_BYTES);
     if (due != chargedBytes) {
       long change = due - chargedBytes;
       chargedBytes = due;

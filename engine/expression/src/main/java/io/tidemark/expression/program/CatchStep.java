@@ -15,9 +15,9 @@ final class CatchStep extends ProgramStep {
   private final Vector own = result;
   private long binding = -1;
 
-  CatchStep(Expr operand, boolean yieldsError, boolean hoistsConstants) {
+  CatchStep(Expr operand, boolean yieldsError, boolean hoistsConstants, ProgramSize size) {
     super(yieldsError ? SqlType.TEXT : operand.type());
-    attempt = new Program(List.of(operand), true, hoistsConstants);
+    attempt = new Program(List.of(operand), true, hoistsConstants, size);
     this.yieldsError = yieldsError;
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Library;
 import io.tidemark.expression.function.kernel.Coercions;
 import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.program.KeyListStep.Alternative;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -19,16 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class Compiler {
   private final Block block;
   private final boolean hoistsConstants;
+  private final ProgramSize size;
   private final Map<Expr, ProgramStep> compiled = new HashMap<>();
 
   /** The compiler of the enclosing block, whose rows include this one's. */
   private final @Nullable Compiler outer;
 
-  Compiler(Block block, boolean hoistsConstants) {
-    this(block, hoistsConstants, null);
+  Compiler(Block block, boolean hoistsConstants, ProgramSize size) {
+    this(block, hoistsConstants, size, null);
   }
 
-  private Compiler(Block block, boolean hoistsConstants, @Nullable Compiler outer) {
+  private Compiler(Block block, boolean hoistsConstants, ProgramSize size, @Nullable Compiler outer) {
+    this.size = size;
     this.block = block;
     this.hoistsConstants = hoistsConstants;
     this.outer = outer;
@@ -41,14 +44,15 @@ final class Compiler {
         return known;
       }
     }
+    size.countStep();
     ProgramStep step = build(expression);
     compiled.put(expression, step);
     return step;
   }
 
   private ProgramStep build(Expr expression) {
-    if (hoistsConstants && !contains(expression, Expr.ColumnRef.class)) {
-      return block.add(new ConstantStep(expression, contains(expression, Expr.Parameter.class)));
+    if (hoistsConstants && isConstant(expression)) {
+      return block.add(new ConstantStep(expression, contains(expression, Expr.Parameter.class), size));
     }
     return switch (expression) {
       case Expr.ColumnRef(int index, SqlType type) ->
@@ -80,7 +84,10 @@ final class Compiler {
     List<Expr> arguments = Coercions.convert(call.arguments(), overload.parameters());
     return switch (call.function()) {
       case "and" -> logic(arguments, false);
-      case "or" -> logic(arguments, true);
+      case "or" ->
+          arguments.size() < KeyListStep.LEAST_ALTERNATIVES
+              ? logic(arguments, true)
+              : longOr(arguments);
       case "coalesce" ->
           choice(
               arguments.subList(0, arguments.size() - 1), null, arguments.getLast(), call.type());
@@ -89,7 +96,7 @@ final class Compiler {
               new CatchStep(
                   arguments.getFirst(),
                   call.function().equals(Functions.ERROR_OF),
-                  hoistsConstants));
+                  hoistsConstants, size));
       case "in" ->
           compile(membership(arguments.getFirst(), arguments.subList(1, arguments.size())));
       default -> apply(overload, arguments);
@@ -104,6 +111,37 @@ final class Compiler {
     compile(arguments.getFirst());
     Compiler narrowing = nested();
     return block.add(new LogicStep(arguments.stream().map(narrowing::next).toList(), deciding));
+  }
+
+  /** Makes one step of each long run of alternatives over the same fields. */
+  private ProgramStep longOr(List<Expr> arguments) {
+    Compiler narrowing = nested();
+    List<Operand> operands = new ArrayList<>();
+    for (int from = 0, to; from < arguments.size(); from = to) {
+      List<Alternative> run = runFrom(arguments.subList(from, arguments.size()));
+      to = from + Math.max(1, run.size());
+      if (run.size() < KeyListStep.LEAST_ALTERNATIVES) {
+        arguments.subList(from, to).forEach(each -> operands.add(narrowing.next(each)));
+      } else {
+        Compiler own = narrowing.nested();
+        List<Operand> fields = run.getFirst().fields().stream().map(own::next).toList();
+        ProgramStep step = new KeyListStep(fields, run.stream().map(Alternative::key).toList());
+        operands.add(new Operand(own.block, own.block.add(step)));
+      }
+    }
+    return block.add(new LogicStep(operands, true));
+  }
+
+  private static List<Alternative> runFrom(List<Expr> conditions) {
+    List<Alternative> run = new ArrayList<>();
+    for (Expr condition : conditions) {
+      Alternative next = Alternative.of(condition);
+      if (next == null || !(run.isEmpty() || next.fields().equals(run.getFirst().fields()))) {
+        break;
+      }
+      run.add(next);
+    }
+    return run;
   }
 
   /** Compiles a CASE or, without results, a COALESCE. */
@@ -125,7 +163,7 @@ final class Compiler {
   }
 
   private Compiler nested() {
-    return new Compiler(new Block(), hoistsConstants, this);
+    return new Compiler(new Block(), hoistsConstants, size, this);
   }
 
   /** Compiles an operand that gets a subset of the rows of this compiler's earlier operands. */
@@ -140,11 +178,15 @@ final class Compiler {
   private static Expr membership(Expr value, List<Expr> list) {
     if (list.size() > 1
         && value.type().element() == null
-        && list.stream().noneMatch(item -> contains(item, Expr.ColumnRef.class))) {
+        && list.stream().allMatch(Compiler::isConstant)) {
       return Functions.call("= any", List.of(value, Functions.call("array", list)));
     }
     return Functions.call(
         "or", list.stream().map(item -> Functions.call("=", List.of(value, item))).toList());
+  }
+
+  static boolean isConstant(Expr expression) {
+    return !contains(expression, Expr.ColumnRef.class);
   }
 
   private static boolean contains(Expr expression, Class<? extends Expr> leaf) {

@@ -1,5 +1,7 @@
 package io.tidemark.expression.program;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.types.text.TextFormat;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -20,9 +22,9 @@ final class ConstantStep extends ProgramStep {
   private long binding;
   private int copies;
 
-  ConstantStep(Expr expression, boolean readsParameters) {
+  ConstantStep(Expr expression, boolean readsParameters, ProgramSize size) {
     super(expression.type());
-    this.value = new Program(List.of(expression), false, false);
+    this.value = new Program(List.of(expression), false, false, size);
     this.readsParameters = readsParameters;
   }
 
@@ -40,15 +42,21 @@ final class ConstantStep extends ProgramStep {
         copies = size;
         binding = program.binding;
       } catch (SqlException error) {
-        program.rethrowIfStrict(error);
-        for (int i = 0; i < count; i++) {
-          result.setNull(rows[i]);
-          program.failures().add(rows[i], error);
-        }
+        fail(program, rows, count, error);
       }
     }
     result.reserve(size);
     result.size = size;
+  }
+
+  /** Computes a constant for a program without keeping any step. */
+  static Vector valueOf(Expr expression, Program outer) {
+    if (expression instanceof Expr.Literal(String text, SqlType type)) {
+      return TextFormat.parse(type, text);
+    }
+    Program once = new Program(List.of(expression), false, false, new ProgramSize(false));
+    once.bindInner(outer.parameters, null);
+    return once.run(ONE_ROW)[0];
   }
 
   private void repeat(Vector one, int size) {

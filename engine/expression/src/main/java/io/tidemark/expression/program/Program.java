@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
   final boolean tolerant;
   private final RowFailures failures = new RowFailures();
+  private final ProgramSize size;
   private final Block block = new Block();
   private final ProgramStep[] outputs;
   private final Vector[] results;
@@ -32,22 +33,23 @@ public final class Program {
   long binding;
 
   public Program(List<Expr> expressions, boolean tolerant) {
-    this(expressions, tolerant, true);
-    meter = tolerant ? null : new BufferMeter(_ -> {});
+    this(expressions, tolerant, true, new ProgramSize(!tolerant));
+    meter = tolerant ? null : new BufferMeter(_ -> {}, size.bytes());
   }
 
   /** Without {@code hoistsConstants}, the program runs on one row only and is itself a constant. */
-  Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants) {
+  Program(List<Expr> expressions, boolean tolerant, boolean hoistsConstants, ProgramSize size) {
+    this.size = size;
     this.tolerant = tolerant;
     limits = tolerant ? RowLimits.VIEW : RowLimits.QUERY;
-    Compiler compiler = new Compiler(block, hoistsConstants);
+    Compiler compiler = new Compiler(block, hoistsConstants, size);
     outputs = expressions.stream().map(compiler::compile).toArray(ProgramStep[]::new);
     results = new Vector[outputs.length];
   }
 
   /** Reports each change in the memory that it holds, which counts from zero with each binding. */
   public void chargeTo(LongConsumer charge) {
-    meter = new BufferMeter(charge);
+    meter = new BufferMeter(charge, size.bytes());
   }
 
   public void bind(Vector[] values) {

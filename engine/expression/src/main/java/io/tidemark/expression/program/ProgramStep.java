@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 
@@ -16,6 +17,15 @@ abstract class ProgramStep {
 
   /** Computes {@code rows[0..count)}, for which the steps of all operands have run. */
   abstract void run(Program program, int[] rows, int count);
+
+  /** Fails all of some rows. */
+  final void fail(Program program, int[] rows, int count, SqlException error) {
+    program.rethrowIfStrict(error);
+    for (int i = 0; i < count; i++) {
+      result.setNull(rows[i]);
+      program.failures().add(rows[i], error);
+    }
+  }
 
   /** Returns an array for a subset of this many rows: the old one if it is long enough. */
   static int[] atLeast(int[] old, int count) {
