@@ -576,4 +576,30 @@ class LoggedWindowsTest {
         .singleElement()
         .matches(node -> (((OperatorNode.Windowing) node).logged() != null) == isLogged);
   }
+
+  /** Rounds write what partitions keep, which must not reach the store all at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRoundWritesLittleInATurnWhateverIsKept(boolean isOneKey) {
+    String query =
+        isOneKey ? "SELECT a.id, b.id AS other FROM a ASOF LEFT JOIN b ON a.s = b.s AND a.ts <= b.ts" : LAG;
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    logged.limit(4 << 20, 1 << 30);
+    for (int now = 0; now < 400; now++) {
+      Event event = windows.event(now);
+      List<String> values = new ArrayList<>(event.values());
+      values.set(RandomWindows.COLUMNS.indexOf("k"), Integer.toString(now % 150));
+      values.set(RandomWindows.COLUMNS.indexOf("s"), "x".repeat(100_000));
+      List<Event> a = List.of(new Event(event.id(), now, values));
+      logged.putBytes = 0;
+      logged.process(a, List.of(), now, now - 1);
+      trees.process(a, List.of(), now, NONE);
+      assertThat(logged.putBytes).as("bytes in turn %d", now).isLessThan(10 << 20);
+    }
+    while (logged.isBehind) {
+      logged.process(List.of(), List.of(), 400, 399);
+    }
+    assertThat(logged.output.equals(trees.output)).isTrue();
+  }
 }

@@ -19,7 +19,7 @@ final class RandomWindows {
   static final Instant START = Instant.parse("2026-10-24T00:00:00Z");
   static final String SOURCES = source("a") + source("b");
 
-  private static final List<String> COLUMNS = List.of("id", "ts", "k", "g", "x", "m", "s", "f");
+  static final List<String> COLUMNS = List.of("id", "ts", "k", "g", "x", "m", "s", "f");
 
   private static final int UNBOUNDED = Integer.MIN_VALUE;
 

@@ -50,6 +50,7 @@ final class WindowShard implements ShardWriter {
   long readChunks;
 
   long outputRows;
+  long putBytes;
 
   private final Engine engine;
   private final Pipeline shown;
@@ -199,6 +200,7 @@ final class WindowShard implements ShardWriter {
 
   @Override
   public void put(TableId table, BytesVector keys, BytesVector values) {
+    putBytes += values.used;
     Records old = new Records();
     old.keys.gather(keys, IntStream.range(0, keys.size).toArray(), keys.size);
     shard.get(table, old.keys, old.values);

@@ -56,6 +56,16 @@ public final class LongCopies {
         : allocate(length, array);
   }
 
+  /**
+   * Does the same for a buffer of changes, which will be copied once more. A view that is refused
+   * it rolls its epoch back. A replica applies changes for no view, and so is never refused.
+   */
+  public static byte[] forChanges(int length, Supplier<byte[]> array) {
+    return length >= LONG_BYTES && HeapGuard.isCharging()
+        ? HeapGuard.allocate(2L * length, array)
+        : allocate(length, array);
+  }
+
   private static boolean fits(long bytes) {
     return HeapGuard.usedBytes() + bytes <= USABLE_BYTES;
   }

@@ -19,7 +19,7 @@ public final class TurnBudget {
   public static final int ORDERED_ROW_COST = 4;
 
   /** One lane does all of a turn, and often stores its output too, while the epoch waits. */
-  private static final long MAX_TURN_BYTES = 8 << 20;
+  public static final long MAX_TURN_BYTES = 8 << 20;
 
   /** Output within this multiple of the input is bounded as the input is, and needs no budget. */
   private static final int FREE_GROWTH = 8;

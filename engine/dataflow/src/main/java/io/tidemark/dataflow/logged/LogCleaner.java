@@ -22,6 +22,11 @@ final class LogCleaner {
   private static final int FREE_WORK_PER_ROW = 3;
 
   private static final int STEP_CELLS = 256;
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** What a round writes beyond this for a partition or a row needs budget even under load. */
+  private static final int FREE_BYTES_PER_WORK = 512;
+
   private static final int FREE_CHUNKS = 4;
   private static final int ROWS_PER_FREE_CHUNK = 64;
 
@@ -33,6 +38,7 @@ final class LogCleaner {
   private final Chunks.Page page = new Chunks.Page();
   private final BytesVector row = new BytesVector();
   private final StringList kept = new StringList();
+  private long writtenBytes;
 
   LogCleaner(Shape shape, Arrivals arrivals, Indexer indexer, Carries carries) {
     this.shape = shape;
@@ -48,7 +54,8 @@ final class LogCleaner {
     return new Label(ripe, latest, Chunks.Content.ROWS);
   }
 
-  void clean(ChunkLog log, WindowIndex index, int newRows, TurnBudget budget) {
+  /** Returns false if it has met a partition that is too large to be written in one turn. */
+  boolean clean(ChunkLog log, WindowIndex index, int newRows, TurnBudget budget) {
     long horizon = LongMath.saturatedSubtract(index.watermark, shape.reach.spanMicros());
     if (log.roundHash != ChunkLog.NO_ROUND && index.foldedMicros > log.roundHorizon) {
       // A lost epoch has begun a later round, whose carries this one would count twice.
@@ -61,19 +68,28 @@ final class LogCleaner {
       log.horizon = shape.reach.keepsRowsByTime() ? Math.max(log.horizon, horizon) : log.horizon;
     }
     if (log.roundHash == ChunkLog.NO_ROUND && log.spare.isEmpty() && !hasRipe(log, log.horizon)) {
-      return;
+      return true;
     }
     budget.beginTurn();
     // Under load a round is spread out, since it competes with the rows that pay for it.
     for (long free = (long) FREE_WORK_PER_ROW * newRows;
         log.roundHash != ChunkLog.NO_ROUND && (newRows > 0 ? free > 0 : budget.isLeft()); ) {
-      long work = step(log, index);
+      long nextHash = chooseLists(log, index);
+      if (nextHash == ChunkLog.NO_ROUND) {
+        return false;
+      }
+      writtenBytes = 0;
+      long work = step(log, index, nextHash);
       free -= work;
+      long wideBytes = Math.max(0, writtenBytes - FREE_BYTES_PER_WORK * work);
       if (newRows == 0) {
-        budget.pay(TurnBudget.ROW_OVERHEAD_BYTES * work);
+        budget.pay(TurnBudget.ROW_OVERHEAD_BYTES * work + wideBytes);
+      } else if (wideBytes > 0 && !budget.pay(wideBytes)) {
+        break;
       }
     }
     dropChunks(log, index, FREE_CHUNKS + newRows / ROWS_PER_FREE_CHUNK, budget);
+    return true;
   }
 
   private static boolean hasRipe(ChunkLog log, long horizon) {
@@ -101,9 +117,40 @@ final class LogCleaner {
     index.foldUpTo(log);
   }
 
-  /** Visits the next partitions, and returns how many those and their kept rows are. */
-  private long step(ChunkLog log, WindowIndex index) {
-    log.roundHash = arrivals.takeLists(index.cells, log.roundHash, STEP_CELLS);
+  /**
+   * Takes as many of the next partitions as fit a step. Returns the hash after them, or {@link
+   * ChunkLog#NO_ROUND} if the first alone does not fit a turn.
+   */
+  private long chooseLists(ChunkLog log, WindowIndex index) {
+    for (int cells = STEP_CELLS; ; cells /= 4) {
+      long nextHash = arrivals.takeLists(index.cells, log.roundHash, cells);
+      long bytes = shape.reach.keepsRowsByTime() ? 0 : bytesToKeep(log, index);
+      if (bytes <= STEP_BYTES || cells == 1) {
+        return bytes <= TurnBudget.MAX_TURN_BYTES ? nextHash : ChunkLog.NO_ROUND;
+      }
+    }
+  }
+
+  /** A list has its key once, but the log has it in each row. */
+  private long bytesToKeep(ChunkLog log, WindowIndex index) {
+    long bytes = 0;
+    for (int group = 0; group < arrivals.groupCount; group++) {
+      indexer.fetch(group);
+      list.open(arrivals.blocks[group]);
+      shape.reach.trim(list, index.keptMicros());
+      list.close();
+      for (int each = list.head;
+          each < list.end && list.time(each) < log.roundHorizon && bytes <= TurnBudget.MAX_TURN_BYTES;
+          each++) {
+        bytes += list.bytesOf(each);
+      }
+    }
+    return bytes;
+  }
+
+  /** Visits the chosen partitions, and returns how many those and their kept rows are. */
+  private long step(ChunkLog log, WindowIndex index, long nextHash) {
+    log.roundHash = nextHash;
     long rowsBefore = log.spareRows;
     kept.clear();
     for (int group = 0; group < arrivals.groupCount; group++) {
@@ -127,6 +174,7 @@ final class LogCleaner {
     for (int each = list.head; each < end; each++) {
       row.clear();
       list.appendTo(row, list.time(each), list.place(each));
+      writtenBytes += row.used;
       long code = PackedRows.codeOf(list.time(each), log.roundHorizon);
       kept.addPacked(row, 0, list.keyLength, code, row.used - RowList.lengthAt(list.place(each)));
       if (kept.used >= Chunks.CHUNK_BYTES) {
@@ -144,6 +192,10 @@ final class LogCleaner {
       } else if (hasRipe(log, log.horizon)) {
         if (log.firstLabel.latestMicros() >= log.horizon) {
           keepRowsAhead(log, index);
+          // A chunk of wide rows is one row, of any size.
+          if (kept.used > 2 * Chunks.CHUNK_BYTES && !budget.pay(kept.used)) {
+            free = 1;
+          }
         }
         log.dropRecent(page);
       } else {

@@ -183,7 +183,9 @@ public final class LoggedWindow {
       moves.leaveIfCrowded(turn, memory);
     }
     if (log.home == Home.LOG) {
-      cleaner.clean(log, index, rows, cleaning);
+      if (!cleaner.clean(log, index, rows, cleaning)) {
+        moves.leaveLog(turn);
+      }
       log.keys = index.cells.size();
     }
     index.isChanging = false;

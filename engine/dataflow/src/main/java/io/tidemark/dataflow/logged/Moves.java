@@ -112,10 +112,14 @@ record Moves(
       return false;
     }
     budget.beginTurn();
+    var _ = trees.takeWrittenBytes();
     while (log.home == Home.TO_TREES && log.hasChunks() && budget.isLeft()) {
       Chunks.Page page = new Chunks.Page();
       stepToTrees(page, turn);
-      budget.pay(TurnBudget.ROW_OVERHEAD_BYTES + TurnBudget.bytesOf(page.strings));
+      // Trees write a row's whole path, which for wide rows is many times the row.
+      budget.pay(
+          TurnBudget.ROW_OVERHEAD_BYTES
+              + Math.max(TurnBudget.bytesOf(page.strings), trees.takeWrittenBytes()));
     }
     if (log.home == Home.TO_TREES && !log.hasChunks()) {
       addSilently(new BytesVector(), turn);

@@ -37,6 +37,7 @@ final class NodeTable {
   private final List<Integer> storedMeasures = new ArrayList<>();
 
   private long madeBytes;
+  private long writtenBytes;
 
   private final Records read = new Records();
   private final Records written = new Records();
@@ -197,8 +198,15 @@ final class NodeTable {
   void flush(ShardWriter state) {
     if (written.size() > 0) {
       state.put(table, written.keys, written.values);
+      writtenBytes += written.keys.used + written.values.used;
       written.clear();
     }
+  }
+
+  long takeWrittenBytes() {
+    long bytes = writtenBytes;
+    writtenBytes = 0;
+    return bytes;
   }
 
   private static void addKey(byte[] partition, Item.Node node, BytesVector keys) {

@@ -88,7 +88,7 @@ public final class TreeContents {
   public void sample(ShardReader state, BytesVector rows, List<Prefix> prefixes) {
     Records page = new Records();
     var _ = state.scanPage(tables.nodes(), KeyRange.ALL, null, PAGE_ROWS, page.keys, page.values);
-    appendRows(page, rows, prefixes);
+    var _ = appendRows(page, rows, prefixes);
   }
 
   /**
@@ -103,28 +103,30 @@ public final class TreeContents {
     byte[] after = cursor.length < 2 ? null : Arrays.copyOfRange(cursor, 2, cursor.length);
     Records page = new Records();
     boolean hasMore = state.scanPage(table, KeyRange.ALL, after, PAGE_ROWS, page.keys, page.values);
-    if (part == NODES) {
-      appendRows(page, rows, prefixes);
-    }
+    int taken = part == NODES ? appendRows(page, rows, prefixes) : page.size();
+    hasMore |= taken < page.size();
+    page.keys.size = taken;
     page.values.clear();
-    for (int row = 0; row < page.size(); row++) {
+    for (int row = 0; row < taken; row++) {
       page.values.addNull();
     }
     state.put(table, page.keys, page.values);
     if (!hasMore) {
       return part == NODES ? new byte[] {VISITS} : null;
     }
-    byte[] last = page.keys.bytes(page.size() - 1);
+    byte[] last = page.keys.bytes(taken - 1);
     byte[] next = new byte[2 + last.length];
     next[0] = part;
     System.arraycopy(last, 0, next, 2, last.length);
     return next;
   }
 
-  private void appendRows(Records nodes, BytesVector rows, List<Prefix> prefixes) {
+  /** Returns how many nodes it has taken. Rows may be far larger, since each has its partition. */
+  private int appendRows(Records nodes, BytesVector rows, List<Prefix> prefixes) {
     int[] lengths = new int[nodes.size()];
     partitions.measure(nodes.keys, lengths);
-    for (int node = 0; node < nodes.size(); node++) {
+    int node = 0;
+    for (; node < nodes.size() && rows.used < ShardWriter.PAGE_BYTES; node++) {
       byte[] partition = Arrays.copyOf(nodes.keys.bytes(node), lengths[node]);
       NodeReader stored = new NodeReader(nodes.values, node);
       if (lengths[node] == nodes.keys.lengths[node]) {
@@ -141,6 +143,7 @@ public final class TreeContents {
       }
     }
     var _ = store.takeMadeBytes();
+    return node;
   }
 
   private void appendFreed(byte[] partition, Item freed, BytesVector rows, List<Prefix> prefixes) {

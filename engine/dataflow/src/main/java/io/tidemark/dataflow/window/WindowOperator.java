@@ -110,6 +110,11 @@ public final class WindowOperator {
     return isBehind;
   }
 
+  /** Returns how much of the trees has been written since the last call. */
+  public long takeWrittenBytes() {
+    return store.takeWrittenBytes();
+  }
+
   public TreeContents contents() {
     return new TreeContents(tables, store, tree, partitions);
   }

@@ -125,6 +125,6 @@ public final class Output {
   private void grow(int bytes) {
     // With no room to spare, the few bytes after a long value would double the buffer.
     int length = Math.max(Math.addExact(size, Math.addExact(bytes, bytes / 64)), data.length * 2);
-    data = LongCopies.allocate(length, () -> Arrays.copyOf(data, length));
+    data = LongCopies.forChanges(length, () -> Arrays.copyOf(data, length));
   }
 }
