@@ -85,7 +85,18 @@ final class EpochFeed {
     if (last != null && last.catalog().version() == update.epoch().catalogVersion()) {
       return last.catalog();
     }
-    return last == null || sent == null ? sent : sent.sharingWith(last.catalog());
+    return last == null || sent == null ? sent : sharing(sent, last.catalog());
+  }
+
+  /** Returns an equal catalog that takes no memory for what another one has too. */
+  private static Catalog sharing(Catalog catalog, Catalog other) {
+    return catalog
+        .rewriting(own -> other.find(own.id()).filter(own::equals).orElse(own))
+        .next()
+        .version(catalog.version())
+        .users(catalog.roles().sharingWith(other.roles()))
+        .access(catalog.access().sharingWith(other.access()))
+        .build();
   }
 
   private synchronized boolean advance(ToGateway.Update update) {

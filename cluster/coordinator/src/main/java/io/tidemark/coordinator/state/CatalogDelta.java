@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
  * @param ungranted the grantees of the earlier catalog that this one lacks
  * @param unlisted the relations whose lists of privileges it lacks
  * @param keepsSchemas whether its schemas and default privileges are the earlier ones
+ * @param access null in what releases up to 0.6.0 stored, which have it in the two before and in
+ *     {@code own}
  */
 public record CatalogDelta(
     Catalog own,
@@ -35,7 +38,8 @@ public record CatalogDelta(
     List<Run> users,
     List<Grantee> ungranted,
     List<RelationId> unlisted,
-    boolean keepsSchemas) {
+    boolean keepsSchemas,
+    @Nullable AccessDelta access) {
   private static final int OWN = -1;
 
   /** So many items in a row, from a position in the earlier list or else from {@code own}. */
@@ -62,13 +66,6 @@ public record CatalogDelta(
         .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
     SortedMap<RelationId, List<RelationId>> versions = new TreeMap<>(later.earlierVersions());
     versions.keySet().removeAll(earlier.earlierVersions().keySet());
-    Access before = earlier.access();
-    Access now = later.access();
-    SortedMap<RelationId, Acl> lists = new TreeMap<>(now.relations());
-    lists
-        .entrySet()
-        .removeIf(each -> each.getValue().equals(before.relations().get(each.getKey())));
-    boolean keepsSchemas = now.withRelations(before.relations()).equals(before);
     return new CatalogDelta(
         new Catalog(
             later.version(),
@@ -84,17 +81,14 @@ public record CatalogDelta(
             later.clusterVersion(),
             later.backups(),
             later.timeResets(),
-            (keepsSchemas ? Access.INITIAL : now).withRelations(lists)),
+            Access.INITIAL),
         relationRuns,
         buildRuns,
         userRuns,
-        earlier.granted().keySet().stream()
-            .filter(grantee -> !later.granted().containsKey(grantee))
-            .toList(),
-        before.relations().keySet().stream()
-            .filter(id -> !now.relations().containsKey(id))
-            .toList(),
-        keepsSchemas);
+        AccessDelta.missing(earlier.granted(), later.granted()),
+        List.of(),
+        true,
+        AccessDelta.between(earlier.access(), later.access()));
   }
 
   Catalog after(Catalog earlier) {
@@ -122,13 +116,17 @@ public record CatalogDelta(
         own.clusterVersion(),
         own.backups(),
         own.timeResets(),
-        (keepsSchemas ? earlier.access() : own.access().withRelations(earlier.access().relations()))
-            .after(unlisted, Map.of())
-            .listing(own.access().relations()));
+        access == null ? accessOfOldRecord(earlier.access()) : access.after(earlier.access()));
+  }
+
+  private Access accessOfOldRecord(Access earlier) {
+    return (keepsSchemas ? earlier : own.access().withRelations(earlier.relations()))
+        .after(unlisted, Map.of())
+        .listing(own.access().relations());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */
-  private static <T> List<Run> split(
+  static <T> List<Run> split(
       List<T> earlier, List<T> later, Function<T, ?> key, List<T> own) {
     Map<Object, Integer> positions = new HashMap<>();
     for (int i = 0; i < earlier.size(); i++) {
@@ -151,7 +149,10 @@ public record CatalogDelta(
     return runs;
   }
 
-  private static <T> List<T> join(List<T> earlier, List<T> own, List<Run> runs) {
+  static <T> List<T> join(List<T> earlier, List<T> own, List<Run> runs) {
+    if (runs.equals(List.of(new Run(0, earlier.size())))) {
+      return earlier;
+    }
     Iterator<T> added = own.iterator();
     List<T> all = new ArrayList<>();
     for (Run run : runs) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.ddl.Transactions;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -39,6 +40,8 @@ public final class CatalogRoom {
   /** Stands for the graph of a relation that has none. */
   private static final int DEFINITION_BYTES = 1024;
 
+  private static final int COLUMN_BYTES = 24;
+
   /** A definition may always grow by so much. */
   private static final int REPAIR_BYTES = 64 << 10;
 
@@ -63,7 +66,19 @@ public final class CatalogRoom {
    * @param held the catalogs that readers keep, with the tables of all that has gone since
    */
   void check(Catalog before, Catalog after, List<Catalog> held) {
-    if (after.nextId() == before.nextId() && !altersLargeDefinition(before, after)) {
+    Catalog published =
+        after.builds().stream()
+            .filter(build -> build.transaction() != null && build.id().value() >= before.nextId())
+            .flatMap(build -> Transactions.tryCommit(after, build.id()).stream())
+            .findAny()
+            .orElse(after);
+    RightsRoom.check(before, published, held, heaps.apply(placement));
+    boolean addsColumns =
+        after.userRelations().stream()
+            .anyMatch(each ->
+                before.find(each.id()).filter(old -> old.columns().size() < each.columns().size()).isPresent()
+                    && bytesOf(each) > DEFINITION_BYTES);
+    if (after.nextId() == before.nextId() && !addsColumns && !altersLargeDefinition(before, after)) {
       return;
     }
     // Old versions do not count, or no view with many dependents could be repaired. Young tables
@@ -73,7 +88,7 @@ public final class CatalogRoom {
         after.builds().stream().flatMap(build -> build.replaces().stream()).collect(toSet());
     lasting.removeIf(relation -> replaced.contains(relation.id()));
     boolean grows =
-        lasting.stream()
+        addsColumns || lasting.stream()
             .anyMatch(relation ->
                 relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
     Size afterwards = sizeOf(lasting);
@@ -151,7 +166,14 @@ public final class CatalogRoom {
     long defaults = relation.defaults().stream().mapToLong(each -> Codec.encode(each).length).sum();
     return defaults
         + Math.max(
-            text, graph == null ? DEFINITION_BYTES : Compaction.plainLength(graph.encoded()));
+            text, graph == null ? Math.max(DEFINITION_BYTES, declaredBytes(relation)) : Compaction.plainLength(graph.encoded()));
+  }
+
+  private static long declaredBytes(Relation relation) {
+    Map<String, String> options =
+        relation instanceof Relation.Source source ? source.options() : Map.of();
+    return relation.columns().stream().mapToLong(each -> COLUMN_BYTES + each.name().length()).sum()
+        + options.values().stream().mapToLong(String::length).sum();
   }
 
   private long tablesOf(List<Relation> relations) {

@@ -154,7 +154,7 @@ public final class Template {
     CompletableFuture<Plan> plan = plans.get(outlook);
     if (plan == null || SharedWork.wasRefused(plan)) {
       plan = planOnce(catalog, outlook);
-      unpaid.add(this, plan);
+      unpaid.add(this, plan, catalog.version());
       plans.put(outlook, plan);
       if (plans.size() > MAX_OUTLOOKS) {
         plans.pollFirstEntry();

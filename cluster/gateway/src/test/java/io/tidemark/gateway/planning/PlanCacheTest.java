@@ -94,12 +94,31 @@ class PlanCacheTest {
     assertThat(planOf(kept)).isNotSameAs(keptPlan);
   }
 
+  @Test
+  void plansKeepTheRolesOfFewCatalogsAlive() {
+    Template old = template("SELECT 1 AS old");
+    Template newest = template("SELECT 1 AS newest");
+    Plan oldPlan = planOf(old, 1);
+    Plan newestPlan = planOf(newest, 2);
+
+    for (int provisional = -1; provisional > -6; provisional--) {
+      planOf(template("SELECT 1 AS other"), provisional);
+    }
+
+    assertThat(planOf(newest, 2)).isSameAs(newestPlan);
+    assertThat(planOf(old, 1)).isNotSameAs(oldPlan);
+  }
+
   private Template template(String sql) {
     return cache.parseAsWritten(sql, List.of()).statements().resultNow().getFirst();
   }
 
   private static Plan planOf(Template template) {
-    return template.planFor(Catalog.EMPTY, Outlook.of(Zone.UTC)).resultNow();
+ return planOf(template, 0);
+}
+
+private static Plan planOf(Template template, long catalogVersion) {
+    return template.planFor(Catalog.EMPTY.asVersion(catalogVersion), Outlook.of(Zone.UTC)).resultNow();
   }
 
   @Test

@@ -326,11 +326,6 @@ public record Catalog(
     return with(nextId, userRelations.subList(0, count), builds);
   }
 
-  /** Returns an equal catalog that takes no memory for the relations that another one has too. */
-  public Catalog sharingWith(Catalog other) {
-    return rewriting(own -> other.find(own.id()).filter(own::equals).orElse(own));
-  }
-
   /** Returns the same version of the catalog, with each of the users' relations changed. */
   public Catalog rewriting(UnaryOperator<Relation> change) {
     return with(nextId, userRelations.stream().map(change).toList(), builds).asVersion(version);

@@ -1,5 +1,6 @@
 package io.tidemark.plan.rights;
 
+import java.util.Objects;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -147,6 +148,25 @@ public record Access(
     SortedMap<RelationId, T> all = new TreeMap<>();
     before.forEach((id, value) -> all.put(successors.getOrDefault(id, id), value));
     gone.forEach(all::remove);
+    return all;
+  }
+
+  /** Returns an equal one that takes no memory for the parts that another has too. */
+  public Access sharingWith(Access other) {
+    return new Access(
+        sharing(ownSchemas, other.ownSchemas),
+        sharing(relations, other.relations),
+        defaults.equals(other.defaults) ? other.defaults : defaults,
+        Objects.equals(database, other.database) ? other.database : database,
+        sharing(comments, other.comments));
+  }
+
+  private static <K, V> SortedMap<K, V> sharing(SortedMap<K, V> own, SortedMap<K, V> other) {
+    if (own.equals(other)) {
+      return other;
+    }
+    SortedMap<K, V> all = new TreeMap<>(own);
+    all.replaceAll((key, value) -> value.equals(other.get(key)) ? other.get(key) : value);
     return all;
   }
 }

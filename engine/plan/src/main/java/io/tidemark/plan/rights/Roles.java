@@ -1,5 +1,6 @@
 package io.tidemark.plan.rights;
 
+import java.util.Optional;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.AbstractList;
@@ -60,6 +61,16 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
   public @Nullable User find(String name) {
     Integer position = index().get(name);
     return position == null ? null : users.get(position);
+  }
+
+  /** Returns an equal list that takes no memory for the roles that another one has too. */
+  public Roles sharingWith(Roles other) {
+    return equals(other)
+        ? other
+        : new Roles(
+            users.stream()
+                .map(own -> Optional.ofNullable(other.find(own.name())).filter(own::equals).orElse(own))
+                .toList());
   }
 
   /** Returns whether there is such a role, which may be a built-in one. */

@@ -118,7 +118,7 @@ public final class RaftEngine {
                 .setRandom(new Random(random.nextLong()))
                 .setTransport(gate)
                 .setStore(new StoreAdapter(store))
-                .setStateMachine(new MachineAdapter(platform, store.log(), listener))
+                .setStateMachine(new MachineAdapter(platform, store.log(), listener, this::takeSnapshot))
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     store.onSync(this::countOwnCopy);
@@ -182,6 +182,10 @@ public final class RaftEngine {
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();
+  }
+
+  private void takeSnapshot() {
+    var _ = node.takeSnapshot();
   }
 
   private int leastStretch() {

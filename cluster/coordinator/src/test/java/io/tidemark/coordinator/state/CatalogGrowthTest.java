@@ -1,0 +1,122 @@
+package io.tidemark.coordinator.state;
+
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.Acl;
+import io.tidemark.plan.rights.DefaultRights;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.plan.rights.Access;
+import io.tidemark.plan.rights.Schema;
+import io.tidemark.plan.rights.User;
+
+/** Each part of a catalog is logged by what changes, and may grow only as far as there is room. */
+class CatalogGrowthTest {
+  private static final RelationId TABLE = new RelationId(1000);
+  private static final List<CatalogRoom.Heap> HEAPS =
+      List.of(new CatalogRoom.Heap(new NodeId("small"), 64 << 10, 0));
+
+  enum Part {
+    USERS,
+    GRANTS_ON_ONE_RELATION,
+    GRANTED_RELATIONS,
+    GRANTS_ON_THE_DATABASE,
+    GRANTS_ON_ONE_SCHEMA,
+    SCHEMAS,
+    DEFAULT_RIGHTS,
+    COMMENTS_ON_ONE_RELATION,
+    COMMENTED_RELATIONS;
+
+    Catalog grown(Catalog catalog, int number) {
+      String name = "name_" + number;
+      RelationId id = new RelationId(1000 + number);
+      Access access = catalog.access();
+      UnaryOperator<Acl> grant = acl -> acl.changing(true, name, List.of(Privilege.SELECT));
+      Schema open = access.schema("public");
+      return switch (this) {
+        case USERS -> catalog.withUser(name, new User(name, false, null, true, number));
+        case GRANTS_ON_ONE_RELATION ->
+            catalog.withAccess(
+                access.listing(
+                    Map.of(TABLE, grant.apply(access.relations().getOrDefault(TABLE, Acl.NONE)))));
+        case GRANTED_RELATIONS -> catalog.withAccess(access.listing(Map.of(id, grant.apply(Acl.NONE))));
+        case GRANTS_ON_THE_DATABASE ->
+            catalog.withAccess(access.withDatabase(grant.apply(access.onDatabase())));
+        case GRANTS_ON_ONE_SCHEMA ->
+            catalog.withAccess(access.withSchema("public", open.withGranted(grant.apply(open.acl()))));
+        case SCHEMAS -> catalog.withAccess(access.withSchema(name, new Schema(number, name, null)));
+        case DEFAULT_RIGHTS ->
+            catalog.withAccess(
+                access.ruling(new DefaultRights(name, "public", false, grant.apply(Acl.NONE))));
+        case COMMENTS_ON_ONE_RELATION -> catalog.withAccess(access.commenting(TABLE, name, name));
+        case COMMENTED_RELATIONS -> catalog.withAccess(access.commenting(id, "", name));
+      };
+    }
+
+    Catalog of(int size) {
+      Catalog catalog = Catalog.EMPTY;
+      for (int number = 0; number < size; number++) {
+        catalog = grown(catalog, number);
+      }
+      return catalog;
+    }
+  }
+
+  private static CatalogDelta logged(Catalog earlier, Catalog later) {
+    byte[] bytes = Codec.encode(CatalogDelta.along(List.of(earlier, later)).getFirst());
+    CatalogDelta delta = Codec.decode(bytes, CatalogDelta.class);
+    assertThat(Codec.encode(delta.after(earlier))).isEqualTo(Codec.encode(later));
+    return delta;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneMoreOrFewerIsLoggedInFewBytes(Part part) {
+    Catalog large = part.of(1000);
+    Catalog larger = part.grown(large, 1000);
+
+    assertThat(Codec.encode(logged(large, larger))).hasSizeLessThan(1000);
+    assertThat(Codec.encode(logged(larger, large))).hasSizeLessThan(1000);
+    var _ = logged(large, Catalog.EMPTY);
+    var _ = logged(Catalog.EMPTY, large);
+  }
+
+  @Test
+  void aListKeepsItsOrder() {
+    Catalog catalog = Part.GRANTS_ON_ONE_RELATION.of(3);
+    Acl passed = catalog.access().relations().get(TABLE).passedOn("name_0", "heir");
+
+    var _ = logged(catalog, catalog.withAccess(catalog.access().listing(Map.of(TABLE, passed))));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void beyondItsRoomItMayOnlyShrink(Part part) {
+    Catalog large = part.of(1000);
+    Catalog larger = part.grown(large, 1000);
+
+    RightsRoom.check(part.of(9), part.of(10), List.of(), HEAPS);
+    RightsRoom.check(larger, large, List.of(), HEAPS);
+    assertThatThrownBy(() -> RightsRoom.check(large, larger, List.of(), HEAPS))
+        .hasMessageContaining("too many roles, privileges, schemas and comments");
+  }
+
+  @Test
+  void theCopiesThatPinsKeepCountToo() {
+    List<Catalog> pinned = IntStream.range(0, 20).mapToObj(Part.USERS::of).toList();
+
+    assertThatThrownBy(() -> RightsRoom.check(pinned.get(18), pinned.get(19), pinned, HEAPS))
+        .hasMessageContaining("earlier roles and privileges");
+  }
+}
