@@ -20,6 +20,7 @@ spec:
   minReadySeconds: 30
   selector:
     matchLabels: {{ toJson $set.labels }}
+  # Nothing here may depend on the number of pods, or adding one would restart all the others.
   template:
     metadata:
       labels: {{ toJson $set.labels }}
@@ -48,7 +49,6 @@ spec:
             - --name=$(POD)
             - --cluster-id={{ $.Release.Namespace }}-{{ $name }}
             - --coordinators={{ join "," $coordinators }}
-            - --workers={{ $.Values.replicas }}
             - --advertise=$(POD).{{ $set.domain }}.{{ $suffix }}
             - --sql=0.0.0.0:{{ $.Values.port }}
             - --listen=0.0.0.0:{{ add1 $.Values.port }}

@@ -78,6 +78,15 @@ class ChartTest {
   }
 
   @Test
+  void addingPodsChangesNoTemplateAndSoRestartsNone() {
+    List<JsonNode> before = render("replicas=8,serving.replicas=1", "StatefulSet");
+    List<JsonNode> after = render("replicas=9,serving.replicas=2", "StatefulSet");
+
+    assertThat(after.stream().map(set -> set.at("/spec/template")))
+        .isEqualTo(before.stream().map(set -> set.at("/spec/template")).toList());
+  }
+
+  @Test
   void oneCommandCreatesRestartsAndJoinsButNeverStartsASecondCluster() throws Exception {
     String values =
         "replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}".formatted(SERVING, port);
