@@ -72,6 +72,7 @@ public final class Coordinator {
   private final Announcer announcer;
   private final ClusterReporter reporter;
   private final RollCall rollCall;
+  private final LostWorkers lostWorkers;
   private final HistoryCheck historyCheck;
   private final DigestCheck digestCheck;
   private final Origins origins;
@@ -119,7 +120,8 @@ public final class Coordinator {
     announcer = new Announcer(network, platform.clock(), gateways, () -> leader != null);
     reporter = new ClusterReporter(platform, workers, gateways);
     rollCall = new RollCall(network.self());
-    rollCall.giveUp(lostWorkers);
+    this.lostWorkers = new LostWorkers(platform.disk(), lostWorkers);
+    rollCall.giveUp(this.lostWorkers.givenUp());
     historyCheck =
         new HistoryCheck(
             network.self(),
@@ -438,6 +440,7 @@ public final class Coordinator {
       return;
     }
     historyCheck.heard(state, worker);
+    lostWorkers.heard(worker);
     register().noteWorkersClock(worker, status.wallMillis());
     if (status.history() != null) {
       announcer.admit(worker);

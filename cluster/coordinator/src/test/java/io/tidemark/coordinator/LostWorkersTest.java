@@ -1,0 +1,25 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.runtime.Disk;
+import io.tidemark.types.NodeId;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LostWorkersTest {
+  private static final NodeId GONE = new NodeId("gone");
+  private static final NodeId BACK = new NodeId("back");
+
+  private final Disk disk = new SimulatedDisk(1).root();
+
+  @Test
+  void anOptionThatIsLeftInHoldsOnlyForWorkersThatHaveNotBeenBack() {
+    new LostWorkers(disk, Set.of(GONE, BACK)).heard(BACK);
+
+    assertThat(new LostWorkers(disk, Set.of(GONE, BACK)).givenUp()).containsExactly(GONE);
+    assertThat(new LostWorkers(disk, Set.of(GONE, BACK)).givenUp()).containsExactly(GONE);
+    assertThat(new LostWorkers(disk, Set.of()).givenUp()).isEmpty();
+    assertThat(new LostWorkers(disk, Set.of(BACK)).givenUp()).containsExactly(BACK);
+  }
+}
