@@ -152,9 +152,13 @@ public sealed interface ToCoordinator {
   /** The outcome of a {@link ToWorker.RollCall}. */
   record Unreached(long id, List<NodeId> workers) implements ToCoordinator {}
 
-  /** Says, until the next generation begins, that a view or upsert source has ended this one. */
+  /**
+   * Says, until the next generation begins, that the dataflow has ended this one.
+   *
+   * @param view the view or upsert source that was at work, or null if that is not known
+   */
   record ViewFailed(
-      long generation, RelationId view, String reason, int operator, FailureCause cause)
+      long generation, @Nullable RelationId view, String reason, int operator, FailureCause cause)
       implements ToCoordinator {}
 
   /**

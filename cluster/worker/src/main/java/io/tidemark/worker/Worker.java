@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.plan.state.FailureCause;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -486,13 +487,14 @@ public final class Worker {
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
   }
 
-  private void abandonGeneration(long failed, RuntimeException cause) {
+  private void abandonGeneration(long failed, Throwable cause) {
     LOG.error("The dataflow failed, so uncommitted epochs will roll back", cause);
-    if (cause instanceof ViewFailure failure) {
-      reportUntilRecovery(
-          new ToCoordinator.ViewFailed(
-              failed, failure.view(), failure.reason(), failure.operator(), failure.kind()));
-    }
+    reportUntilRecovery(
+        cause instanceof ViewFailure failure
+            ? new ToCoordinator.ViewFailed(
+                failed, failure.view(), failure.reason(), failure.operator(), failure.kind())
+            : new ToCoordinator.ViewFailed(
+                failed, null, ViewFailure.reasonFor(cause), 0, FailureCause.OTHER));
     // The pause keeps a failure that recurs from filling the log.
     control.schedule(
         RETRY_DATAFLOW_AFTER,

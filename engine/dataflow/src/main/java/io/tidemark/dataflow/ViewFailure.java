@@ -101,7 +101,8 @@ public final class ViewFailure extends RuntimeException {
     return requireNonNull(getMessage());
   }
 
-  private static String reasonFor(Throwable cause) {
+  /** Returns what users are told of a cause. */
+  public static String reasonFor(Throwable cause) {
     String reason =
         switch (cause) {
           case SqlException _, HeapGuard.Exhausted _ -> String.valueOf(cause.getMessage());

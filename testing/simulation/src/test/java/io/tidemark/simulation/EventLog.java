@@ -48,6 +48,9 @@ final class EventLog {
   private boolean outdatesSightings;
   private boolean stallsReplays;
 
+  /** The methods of its connector that throw, as a bug in them would. */
+  final Set<String> throwing = new HashSet<>();
+
   private EventLog(EventLog original) {
     this.original = original;
     partitions = original.partitions;

@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -33,9 +35,16 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     return topics.target(sink);
   }
 
+  private static void mayThrow(EventLog log, String method) {
+    if (log != null && log.throwing.contains(method)) {
+      throw new IllegalStateException("a bug in " + method);
+    }
+  }
+
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     EventLog log = logs.get(source.name());
+    mayThrow(log, "monitor");
     List<String> topic =
         logs.keySet().stream()
             .filter(name -> log != null && logs.get(name).equals(log.original()))
@@ -44,7 +53,24 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       private Sighting last;
 
       @Override
+      public ProgressKeeper keeper() {
+        ProgressKeeper keeper = TopicMonitor.super.keeper();
+        if (log == null || !log.throwing.contains("keeper")) {
+          return keeper;
+        }
+        return (ProgressKeeper)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ProgressKeeper.class},
+                (_, method, arguments) -> {
+                  mayThrow(log, method.getName());
+                  return method.invoke(keeper, arguments);
+                });
+      }
+
+      @Override
       public Finding latest() {
+        mayThrow(log, "latest");
         return log.isReachableBy(clock) && !log.isHiddenFromMonitors()
             ? new Found(log.identity() + " " + topic, log.starts(), log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
@@ -52,6 +78,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
       @Override
       public Sighting sighting() {
+        mayThrow(log, "sighting");
         if (!log.outdatesSightings()) {
           last =
               log.showsPartitions()
@@ -70,6 +97,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
   @Override
   public SourceReader reader(Relation.Source source, BitSet columns) {
     EventLog log = logs.get(source.name());
+    mayThrow(log, "reader");
     log.noteReader();
     return new Reader(log, clock, source.types());
   }
@@ -115,6 +143,10 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
     @Override
     public int poll(int maxEvents, SourceReader.Sink sink) {
+      mayThrow(log, "poll");
+      if (log.throwing.contains("recursion")) {
+        throw new StackOverflowError("a bug in recursion");
+      }
       if (!log.isReachable() || log.stallsReaders() || (sink.isReplay() && log.stallsReplays())) {
         return 0;
       }

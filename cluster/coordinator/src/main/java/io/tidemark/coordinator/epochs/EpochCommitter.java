@@ -106,7 +106,10 @@ final class EpochCommitter {
     }
     List<RelationId> written =
         epoch.results.stream().flatMap(result -> result.written().stream()).toList();
-    Optional<String> whyRollBack = builds.whyRollBack(epoch.planned.catalog(), next, written);
+    Optional<String> whyRollBack =
+        watch.hasNewFaults()
+            ? Optional.of("a source's connector has failed")
+            : builds.whyRollBack(epoch.planned.catalog(), next, written);
     if (whyRollBack.isPresent()) {
       return whyRollBack;
     }

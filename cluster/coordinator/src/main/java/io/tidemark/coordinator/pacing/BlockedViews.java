@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.pacing;
 
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
@@ -26,17 +26,21 @@ import java.util.function.UnaryOperator;
  * knows of none, and so tries them all at once.
  */
 final class BlockedViews {
-  private static final long FIRST_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long FIRST_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final long longestWaitNanos;
   private final SortedMap<RelationId, Block> blocks = new TreeMap<>();
 
-  /** The input of a view that {@code canStore} has not yet failed on its way into storage. */
+  /**
+   * The input of a view that {@code canStore} has not yet failed on its way into storage. One that
+   * {@code isLeftOut} has failed even without input, so workers do not make its operators.
+   */
   private record Block(
       String message,
       String messageIfAlone,
       boolean canStore,
       boolean compiles,
+      boolean isLeftOut,
       long sinceNanos,
       long waitNanos) {}
 
@@ -44,7 +48,13 @@ final class BlockedViews {
     this.longestWaitNanos = longestWaitNanos;
   }
 
-  void block(Relation view, FailureCause cause, String reason, Catalog catalog, long nowNanos) {
+  void block(
+      Relation view,
+      FailureCause cause,
+      String reason,
+      boolean wasHalted,
+      Catalog catalog,
+      long nowNanos) {
     Block last = blocks.get(view.id());
     boolean compiles = cause != FailureCause.COMPILATION;
     boolean canStore =
@@ -69,6 +79,7 @@ final class BlockedViews {
             message.apply("which is stored for it"),
             canStore,
             compiles,
+            !compiles || wasHalted,
             nowNanos,
             waitNanos));
   }
@@ -106,9 +117,9 @@ final class BlockedViews {
   }
 
   /** Returns those that workers have to leave out of their dataflow. */
-  List<RelationId> uncompiled() {
+  List<RelationId> uncompiled(Catalog catalog, long nowNanos) {
     return blocks.entrySet().stream()
-        .filter(entry -> !entry.getValue().compiles)
+        .filter(entry -> entry.getValue().isLeftOut && isBlocked(entry.getKey(), catalog, nowNanos))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -116,14 +127,15 @@ final class BlockedViews {
   /**
    * Returns an error for each view that cannot be read because of a block.
    *
+   * @param suspects the blocks of a {@link CulpritSearch}
    * @param committed the errors of the last epoch that has committed
    * @param overQuota the views that may store no more input
    */
   List<RelationStatus> errors(
-      Catalog catalog, List<RelationStatus> committed, List<RelationId> overQuota, long nowNanos) {
-    List<RelationStatus> errors = new ArrayList<>();
+      Catalog catalog, List<RelationStatus> suspects, List<RelationStatus> committed, List<RelationId> overQuota, long nowNanos) {
+    List<RelationStatus> errors = new ArrayList<>(suspects);
     blocks.forEach((id, block) -> {
-      if (!block.compiles) {
+      if (block.isLeftOut && isBlocked(id, catalog, nowNanos)) {
         // The views over it do not run either. One that is being built misses its history for good.
         for (Relation each : catalog.withDependents(id)) {
           errors.add(

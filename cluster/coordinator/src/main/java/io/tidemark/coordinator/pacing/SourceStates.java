@@ -4,7 +4,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;

@@ -1,7 +1,8 @@
 package io.tidemark.coordinator.pacing;
 
+import java.util.OptionalLong;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
@@ -32,6 +33,10 @@ import org.slf4j.LoggerFactory;
  * Decides what becomes of a view that fails, which rolls all views back. It is slowed, until it has
  * kept up for a minute. If it fails meanwhile it is suspended, and an upsert source is stopped. If
  * that does not help either, it is {@linkplain BlockedViews blocked}. No step gives state up.
+ *
+ * <p>A failure that repeats always removes something. What fails even while it is halted is left out
+ * of the dataflow. If no culprit is known, or it is out already, builds fail and then a {@link
+ * CulpritSearch} begins.
  */
 public final class ViewFailures {
   private static final Logger LOG = LoggerFactory.getLogger(ViewFailures.class);
@@ -46,23 +51,44 @@ public final class ViewFailures {
   /** When slowed views have lately found the heap full. */
   private final Map<RelationId, List<Long>> shortages = new HashMap<>();
 
-  private final Set<RelationId> stoppedSources = new HashSet<>();
+  /** The relations whose failures have stopped their streams, each with its stream. */
+  private final Map<RelationId, RelationId> stopped = new HashMap<>();
+
+  // Those that the last plan gave no input and no work, and those that it left out altogether.
+  private Set<RelationId> still = Set.of();
+  private List<RelationId> leftOut = List.of();
+
+  private OptionalLong unexplainedNanos = OptionalLong.empty();
+  private @Nullable CulpritSearch search;
+
+  /** What the last search has found. */
+  private @Nullable RelationId found;
+
+  private boolean isHopeless;
+
   private final BlockedViews blocked = new BlockedViews(REMEMBERED_NANOS);
 
   /** The generation of each view's last failure, which several workers may report. */
-  private final Map<RelationId, Long> generations = new HashMap<>();
+  private final Map<@Nullable RelationId, Long> generations = new HashMap<>();
 
   /** Notes a failure, and returns the record that sets its view aside if that is due. */
   public Optional<CommitLogRecord> judge(
       ToCoordinator.ViewFailed report, Catalog catalog, long nowNanos) {
     generations.values().removeIf(generation -> generation != report.generation());
     RelationId id = report.view();
-    Relation relation = catalog.find(id).orElse(null);
-    if (generations.put(id, report.generation()) != null
-        || relation == null
-        || id.value() < Catalog.FIRST_USER_ID) {
+    if (generations.put(id, report.generation()) != null) {
       return Optional.empty();
     }
+    isHopeless = false;
+    if (id == null || id.value() < Catalog.FIRST_USER_ID) {
+      return judgeUnexplained(report.reason(), catalog, nowNanos);
+    }
+    return catalog.find(id).flatMap(relation -> judge(relation, report, catalog, nowNanos));
+  }
+
+  private Optional<CommitLogRecord> judge(
+      Relation relation, ToCoordinator.ViewFailed report, Catalog catalog, long nowNanos) {
+    RelationId id = relation.id();
     if (report.cause() == FailureCause.KEY_MOVED && relation instanceof Relation.Source source) {
       // The epoch may have been planned before an ALTER that allows this.
       return KeyOrder.isByRecordTime(source)
@@ -79,10 +105,14 @@ public final class ViewFailures {
     if (isShortage && countShortage(id, nowNanos) <= TOLERATED_SHORTAGES) {
       return Optional.empty();
     }
-    LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     RelationId stream = relation.stream();
-    if (stream != null) {
-      stoppedSources.add(stream);
+    if ((leftOut.contains(id) && report.cause() == FailureCause.COMPILATION)
+        || !catalog.runsOperatorsOf(id)
+        || !(relation instanceof Relation.View || relation.building() || stream != null)) {
+      return judgeUnexplained(report.reason(), catalog, nowNanos);
+    }
+    LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
+    if (stream != null && stopped.put(id, stream) == null) {
       return Optional.of(
           new CommitLogRecord.StopSource(
               stream, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
@@ -90,10 +120,12 @@ public final class ViewFailures {
     shortages.remove(id);
     boolean canHold =
         report.operator() > 0
+            && stream == null
             && !relation.isSink()
             && (!catalog.holds(id, report.operator()) || BlockedViews.isResuming(id, catalog));
-    if (!canHold && relation.hasStateOfItsOwn()) {
-      blocked.block(relation, report.cause(), report.reason(), catalog, nowNanos);
+    if (!canHold && (relation.hasStateOfItsOwn() || (stream != null && !relation.building()))) {
+      blocked.block(
+          relation, report.cause(), report.reason(), still.contains(id), catalog, nowNanos);
       // A RESUME lifts the block for as long as it runs, so it has to fail.
       return BlockedViews.resumedAs(id, catalog)
           .map(next -> new CommitLogRecord.SuspendView(next, report.reason(), 0, false));
@@ -104,8 +136,56 @@ public final class ViewFailures {
       blocked.retain(slowed.keySet());
     }
 
+    boolean isRepeated =
+        catalog.failedOperators().getOrDefault(id, List.of()).contains(report.operator());
     return Optional.of(
-        new CommitLogRecord.SuspendView(id, report.reason(), report.operator(), canHold));
+        new CommitLogRecord.SuspendView(
+            id, report.reason(), isRepeated && !canHold ? 0 : report.operator(), canHold));
+  }
+
+  private Optional<CommitLogRecord> judgeUnexplained(
+      String reason, Catalog catalog, long nowNanos) {
+    boolean repeats = unexplainedNanos.isPresent() && nowNanos - unexplainedNanos.getAsLong() <= REMEMBERED_NANOS;
+    unexplainedNanos = OptionalLong.of(nowNanos);
+    if (search == null && found != null && !still.contains(found)) {
+      block(found, reason, catalog, nowNanos);
+    } else if (repeats && !catalog.builds().isEmpty()) {
+      return Optional.of(
+          new CommitLogRecord.SuspendView(catalog.builds().getLast().id(), reason, 0, false));
+    } else if (search != null) {
+      isHopeless = !search.failed();
+    } else if (repeats) {
+      LOG.error("Halting relations by halves, to find the cause of a failure: {}", reason);
+      search = new CulpritSearch(catalog, reason);
+    }
+    return Optional.empty();
+  }
+
+  private void block(RelationId id, String reason, Catalog catalog, long nowNanos) {
+    found = catalog.find(id).isPresent() ? id : null;
+    if (found != null) {
+      LOG.error("Halting {}, because epochs fail unless it is: {}", catalog.get(id).name(), reason);
+      slowed.put(id, nowNanos);
+      blocked.block(catalog.get(id), FailureCause.OTHER, reason, false, catalog, nowNanos);
+    }
+  }
+
+  /** Returns whether the last failure has left nothing to remove, so that haste is of no use. */
+  public boolean isHopeless() {
+    return isHopeless;
+  }
+
+  /** Notes that an epoch commits. */
+  public void committed(Catalog catalog, long nowNanos) {
+    CulpritSearch current = search;
+    if (current != null) {
+      current
+          .committed(nowNanos)
+          .ifPresent(culprit -> {
+            search = null;
+            block(culprit, current.reason(), catalog, nowNanos);
+          });
+    }
   }
 
   /** Notes a shortage, and returns how many a view has lately had. */
@@ -135,7 +215,13 @@ public final class ViewFailures {
         halted.add(error.view());
       }
     }
-    if (slowed.isEmpty() && halted.isEmpty()) {
+    stopped
+        .entrySet()
+        .removeIf(each ->
+            catalog.find(each.getKey()).isEmpty() || stops.apply(each.getValue()) == null);
+    still = new HashSet<>(stopped.keySet());
+    leftOut = List.of();
+    if (slowed.isEmpty() && halted.isEmpty() && still.isEmpty() && search == null) {
       return resuming;
     }
     slowed.keySet().removeIf(id -> catalog.find(id).isEmpty());
@@ -144,18 +230,19 @@ public final class ViewFailures {
             ? nowNanos
             : nanos);
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
-    stoppedSources.retainAll(slowed.keySet());
+    found = found != null && slowed.containsKey(found) ? found : null;
     blocked.retain(slowed.keySet());
-    List<RelationStatus> blocks = blocked.errors(catalog, errors, overQuota, nowNanos);
-    halted.addAll(new BlockedInputs(catalog, blocks).all());
-    stoppedSources.stream().filter(id -> stops.apply(id) != null).forEach(halted::add);
+    List<RelationStatus> blocks = blocked.errors(catalog, search == null ? List.of() : search.blocks(catalog), errors, overQuota, nowNanos);
+    still.addAll(new BlockedInputs(catalog, blocks).all());
+    leftOut = blocked.uncompiled(catalog, nowNanos);
+    halted.addAll(still);
     blocks.stream().filter(RelationStatus::blocks).map(RelationStatus::view).forEach(halted::add);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),
         List.copyOf(halted),
         resuming.waiting(),
         blocks,
-        blocked.uncompiled(),
+        leftOut,
         List.of(),
         resuming.busyShards());
   }

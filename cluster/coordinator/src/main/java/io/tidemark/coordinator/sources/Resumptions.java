@@ -100,7 +100,7 @@ public final class Resumptions {
     for (Statement.Step step : transaction.steps()) {
       Verdict verdict =
           resumedBy(step, transaction)
-              .map(source -> decide((Statement.PauseSource) step.ddl(), source, sinceMillis))
+              .map(source -> tryToDecide((Statement.PauseSource) step.ddl(), source, sinceMillis))
               .orElse(GO_ON);
       switch (verdict) {
         case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
@@ -158,6 +158,16 @@ public final class Resumptions {
 
   private static boolean isResume(Statement.Ddl ddl) {
     return ddl instanceof Statement.PauseSource pause && !pause.paused();
+  }
+
+  /** Trials run a connector's code, whose failure must not end the leader. */
+  private Verdict tryToDecide(
+      Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
+    try {
+      return decide(resume, source, sinceMillis);
+    } catch (RuntimeException e) {
+      return new Refuse("source %s cannot go on: %s".formatted(source.name(), e));
+    }
   }
 
   private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -82,7 +83,8 @@ public final class SourceWatch implements AutoCloseable {
       long sinceNanos,
       LogEnds ends,
       WatermarkCeiling ceiling,
-      ProgressKeeper keeper) {}
+      ProgressKeeper keeper,
+      SourceGuard guard) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -103,7 +105,7 @@ public final class SourceWatch implements AutoCloseable {
       }
       if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
           && current.options().equals(requireNonNull(watched.get(source)).options))) {
-        requireNonNull(watched.remove(source)).monitor.close();
+        requireNonNull(watched.remove(source)).guard.close();
         unreachableNanos.remove(source);
         seen.remove(source);
         readByOthers.remove(source);
@@ -134,19 +136,50 @@ public final class SourceWatch implements AutoCloseable {
     watched.computeIfAbsent(
         source.id(),
         _ -> {
-          ArchiveOptions archive = ArchiveOptions.of(source);
-          archives.compute(
-              source.id(),
-              (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
-          SourceMonitor monitor = connectors.monitor(source);
+          SourceGuard guard = new SourceGuard(source, () -> open(source));
           return new Watched(
               source.options(),
-              monitor,
+              guard.monitor,
               clock.nanos(),
               new LogEnds(),
               new WatermarkCeiling(clock),
-              monitor.keeper());
+              guard.keeper,
+              guard);
         });
+  }
+
+  private SourceMonitor open(Relation.Source source) {
+    ArchiveOptions archive = ArchiveOptions.of(source);
+    archives.compute(
+        source.id(), (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
+    return connectors.monitor(source);
+  }
+
+  /** Returns whether a connector has thrown, so that the epochs under way must not commit. */
+  public boolean hasNewFaults() {
+    return watched.values().stream().anyMatch(entry -> entry.guard.hasNewFault());
+  }
+
+  /** Returns what each such connector has thrown. The caller has to stop those sources. */
+  public SortedMap<RelationId, String> takeFaults() {
+    SortedMap<RelationId, String> faults = new TreeMap<>();
+    watched.forEach((source, entry) -> {
+      if (entry.guard.hasNewFault()) {
+        faults.put(source, entry.guard.report());
+      }
+    });
+    return faults;
+  }
+
+  /** Gives the connectors of such sources another try, once those have been resumed. */
+  public void renew(Catalog catalog, Predicate<RelationId> isStopped) {
+    for (Relation.Source source : sourcesOf(catalog)) {
+      Watched entry = watched.get(source.id());
+      if (entry != null && entry.guard.isReported() && !isStopped.test(source.id())) {
+        requireNonNull(watched.remove(source.id())).guard.close();
+        begin(source);
+      }
+    }
   }
 
   public SourceMonitor.Finding finding(RelationId source) {
@@ -164,7 +197,7 @@ public final class SourceWatch implements AutoCloseable {
   /** See {@link SourceMonitor#listing}. */
   public SourceMonitor.@Nullable Listing listing(RelationId source) {
     Watched entry = watched.get(source);
-    return entry == null ? null : entry.monitor.listing();
+    return entry == null ? null : entry.guard.listing();
   }
 
   /** Notes that a view begins its backfill, which no committed epoch shows yet. */
@@ -227,6 +260,12 @@ public final class SourceWatch implements AutoCloseable {
   public ProgressKeeper keeper(RelationId source) {
     Watched entry = watched.get(source);
     return entry == null ? ProgressKeeper.NONE : entry.keeper;
+  }
+
+  /** Returns that keeper without its guard, for those who need its class. */
+  public ProgressKeeper ownKeeper(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? ProgressKeeper.NONE : entry.guard.ownKeeper();
   }
 
   /** Returns the keeper for a planned epoch, whose source may have been dropped since. */

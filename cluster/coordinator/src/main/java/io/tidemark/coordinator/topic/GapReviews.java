@@ -93,7 +93,7 @@ public final class GapReviews implements AutoCloseable {
     for (Relation.Source source : state.history().newestCatalog().sources()) {
       SourceProgress progress = state.history().latest().sources().get(source.id());
       SourceMonitor.Found found =
-          Upserts.feed(source) && watch.keeper(source.id()) instanceof TopicKeeper
+          Upserts.feed(source) && watch.ownKeeper(source.id()) instanceof TopicKeeper
               ? watch.found(source.id())
               : null;
       if (progress == null
@@ -120,7 +120,7 @@ public final class GapReviews implements AutoCloseable {
   }
 
   private OpenGaps gapsOf(RelationId source) {
-    return watch.keeper(source) instanceof TopicKeeper keeper ? keeper.gaps() : new OpenGaps();
+    return watch.ownKeeper(source) instanceof TopicKeeper keeper ? keeper.gaps() : new OpenGaps();
   }
 
   private boolean isRead(Relation.Source source) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.pacing;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -72,6 +73,19 @@ class ViewFailuresTest {
         .containsExactly(VIEW);
     assertThat(failures.caution(catalog, List.of(), _ -> stop, List.of(), 0).halted()).isEmpty();
     assertThat(failures.caution(catalog, queued, _ -> null, List.of(), 0).halted()).isEmpty();
+  }
+
+  @Test
+  void aFollowedTableThatKeepsFailingIsHaltedByItsOwnIdUntilItsSourceResumes() {
+    RelationId source = new RelationId(1001);
+    catalog = new Catalog(1, 1002, List.of(new Relation.SourceTable(VIEW, RelationHeader.inPublic("t"), List.of(), List.of(), source, "public", "t", false)));
+    SourceFailure stop = new SourceFailure(SourceFailure.Kind.OTHER, "it is broken");
+    Function<RelationId, SourceFailure> stops = id -> id.equals(source) ? stop : null;
+
+    assertThat(fail("it is broken")).isEmpty();
+    assertThat(fail("it is broken")).contains(new CommitLogRecord.StopSource(source, stop));
+    assertThat(failures.caution(catalog, List.of(), stops, List.of(), 0).halted()).contains(VIEW);
+    assertThat(haltedAfter(0)).isEmpty();
   }
 
   @Test

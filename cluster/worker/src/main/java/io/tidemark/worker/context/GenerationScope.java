@@ -20,14 +20,14 @@ public final class GenerationScope {
   private final Loop control;
   private final Utilisation utilisation;
   private final Consumer<StorageFailure> onFailure;
-  private final Consumer<RuntimeException> onDataflowFailure;
+  private final Consumer<Throwable> onDataflowFailure;
   private volatile boolean ended;
 
   public GenerationScope(
       Loop control,
       Utilisation utilisation,
       Consumer<StorageFailure> onFailure,
-      Consumer<RuntimeException> onDataflowFailure) {
+      Consumer<Throwable> onDataflowFailure) {
     this.control = control;
     this.utilisation = utilisation;
     this.onFailure = onFailure;
@@ -68,7 +68,7 @@ public final class GenerationScope {
         task.run();
       } catch (StorageFailure e) {
         throw e;
-      } catch (RuntimeException e) {
+      } catch (RuntimeException | StackOverflowError e) {
         ended = true;
         control.execute(() -> onDataflowFailure.accept(e));
       }

@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.function.Supplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.lane.DataflowPlan;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CompiledCatalog {
   private final Catalog catalog;
   private final Map<RelationId, Boolean> paced;
+  private final int shards;
   private final DataflowPlan plan;
 
   // A lane reads the next epoch's events between the stages of this one, so it needs one of each.
@@ -34,13 +36,9 @@ final class CompiledCatalog {
     this.catalog = catalog;
     this.paced = paced;
     requireGraphs(catalog);
-    try {
-      plan =
-          DataflowPlan.of(
-              catalog, shards, paced, clockNanos, earlier == null ? null : earlier.plan);
-    } catch (RuntimeException | StackOverflowError e) {
-      throw ViewFailure.uncompiled(firstThatFails(catalog, shards), e);
-    }
+    this.shards = shards;
+    DataflowPlan earlierPlan = earlier == null ? null : earlier.plan;
+    plan = compiling(() -> DataflowPlan.of(catalog, shards, paced, clockNanos, earlierPlan));
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];
   }
@@ -57,15 +55,24 @@ final class CompiledCatalog {
     }
   }
 
-  /** Finds by bisection the relation with which a catalog ceases to compile. */
-  private static RelationId firstThatFails(Catalog catalog, int shards) {
+  /** Blames what the making of the plan, or of a lane's dataflow, throws on one relation. */
+  private <T> T compiling(Supplier<T> making) {
+    try {
+      return making.get();
+    } catch (RuntimeException | StackOverflowError e) {
+      throw ViewFailure.uncompiled(firstThatFails(), e);
+    }
+  }
+
+  /** Finds by bisection the relation with which the catalog ceases to compile. */
+  private RelationId firstThatFails() {
     List<Relation> relations = catalog.userRelations();
     int low = 0;
     int high = relations.size() - 1;
     while (low < high) {
       int middle = (low + high) / 2;
       try {
-        var _ = DataflowPlan.of(catalog.upTo(middle + 1), shards);
+        var _ = DataflowPlan.of(catalog.upTo(middle + 1), shards, paced, () -> 0, null).newDataflow();
         low = middle + 1;
       } catch (RuntimeException | StackOverflowError _) {
         high = middle;
@@ -118,7 +125,7 @@ final class CompiledCatalog {
   private Dataflow instance(@Nullable Dataflow[] instances, int lane) {
     Dataflow dataflow = instances[lane];
     if (dataflow == null) {
-      dataflow = plan.newDataflow();
+      dataflow = compiling(plan::newDataflow);
       instances[lane] = dataflow;
     }
     return dataflow;

@@ -291,15 +291,15 @@ public final class EpochPipeline {
     Catalog catalog =
         plan.catalog() == null ? requireNonNull(open).program.catalog() : plan.catalog();
     Map<RelationId, Boolean> paced = plan.caution().storing();
-    return open != null && open.program.suits(catalog, paced)
-        ? open.program
+    // A relation that was left out comes back under the same version of the catalog.
+    CompiledCatalog earlier =
+        open != null && open.plan.caution().uncompiled().equals(plan.caution().uncompiled())
+            ? open.program
+            : null;
+    return earlier != null && earlier.suits(catalog, paced)
+        ? earlier
         : new CompiledCatalog(
-            catalog,
-            paced,
-            shards,
-            pumps.size(),
-            context.clock()::nanos,
-            open == null ? null : open.program);
+            catalog, paced, shards, pumps.size(), context.clock()::nanos, earlier);
   }
 
   /** Returns whether the former leaders' last deltas have been applied here. */

@@ -34,6 +34,13 @@ record Suspensions(
     return new Suspensions(reasons, running, held);
   }
 
+  /** Stops all operators of a relation of any kind. Only workers' catalogs have other than views. */
+  Suspensions leavingOut(RelationId relation, String reason) {
+    SortedMap<RelationId, String> all = new TreeMap<>(reasons);
+    all.putIfAbsent(relation, reason);
+    return new Suspensions(all, failed, held);
+  }
+
   /** Stops one operator of a suspended view, unless all are stopped. */
   Suspensions failing(RelationId view, int operator) {
     return failed.containsKey(view)

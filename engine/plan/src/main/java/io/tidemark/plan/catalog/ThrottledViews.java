@@ -18,10 +18,10 @@ import java.util.stream.Stream;
  *
  * @param slowed those that take their input in small steps, as do the operators that feed them
  * @param halted those whose operators all leave their work waiting: upsert sources that have failed
- *     even so, and the {@link BlockedInputs}
+ *     even so, and the inputs of blocked views
  * @param waiting for views that are being resumed, the held operators whose turn has not come
  * @param blocked the errors of the views that cannot even store their input
- * @param uncompiled those of them that workers cannot compile
+ * @param uncompiled those of them that workers cannot compile, or that fail even while halted
  * @param paced those that take only the input that they have time for, the most urgent first
  * @param busyShards in how many shards the last commit left work of a burst, or 0 if in none
  */
@@ -33,6 +33,8 @@ public record ThrottledViews(
     List<RelationId> uncompiled,
     List<CatchUp> paced,
     int busyShards) {
+  private static final String LEFT_OUT = "it cannot be compiled";
+
   public static final ThrottledViews NONE =
       new ThrottledViews(
           List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of(), 0);
@@ -101,7 +103,12 @@ public record ThrottledViews(
   public Catalog runnable(Catalog catalog) {
     Catalog rest = catalog;
     for (RelationId view : uncompiled) {
-      rest = rest.suspending(view, "it cannot be compiled").asVersion(catalog.version());
+      Suspensions others = rest.suspending(view, LEFT_OUT).suspensions();
+      rest =
+          rest.next()
+              .suspensions(others.leavingOut(view, LEFT_OUT))
+              .version(catalog.version())
+              .build();
     }
     return rest;
   }

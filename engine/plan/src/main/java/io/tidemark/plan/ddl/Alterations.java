@@ -61,18 +61,23 @@ final class Alterations {
     return after;
   }
 
-  /** Returns a relation as it is, or an index with all the columns that its table has by now. */
+  /**
+   * Returns a relation as it is, or an index with just the columns that its table has in a catalog.
+   * Those are fewer while the transaction that adds some is only staged.
+   */
   static Relation fitted(Relation relation, Catalog catalog) {
     if (!(relation instanceof Relation.View index && index.isIndex())) {
       return relation;
     }
     Relation base = catalog.find(index.reads().getFirst()).orElse(index);
-    int width = index.columns().size();
-    if (base.columns().size() <= width) {
+    int width = base.columns().size();
+    if (index.columns().size() == width) {
       return index;
     }
     return index.widened(
-        base.columns(), new Rel.Scan(base.id(), base.types()), defaultsOf(index, base));
+        base.columns(),
+        new Rel.Scan(base.id(), base.types()),
+        defaultsOf(index, base).stream().filter(each -> each.column() < width).toList());
   }
 
   /** Returns a relation's own defaults, and those of the further columns that another has. */

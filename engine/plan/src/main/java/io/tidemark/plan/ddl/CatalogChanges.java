@@ -290,6 +290,7 @@ public final class CatalogChanges {
         new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
     if (pause.mirror() != null && !pause.mirror().isEmpty()) {
       options.put(Mirrors.OPTION, pause.mirror());
+      var _ = Mirrors.of(options);
     }
     return catalog.updating(source.with(options, pause.paused()));
   }

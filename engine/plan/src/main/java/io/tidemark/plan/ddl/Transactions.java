@@ -132,7 +132,7 @@ public final class Transactions {
         nextId,
         Stream.concat(
                 catalog.userRelations().stream(),
-                added.stream().map(relation -> relation.hidden(true)))
+                added.stream().map(relation -> Alterations.fitted(relation, catalog).hidden(true)))
             .toList(),
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }

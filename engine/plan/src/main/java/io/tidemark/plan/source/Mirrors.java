@@ -1,5 +1,6 @@
 package io.tidemark.plan.source;
 
+import java.util.regex.Matcher;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -21,7 +22,11 @@ public record Mirrors(String identity, List<Mirror> followed) {
 
   public static final Mirrors NONE = new Mirrors("", List.of());
 
-  private static final Pattern TEXT = Pattern.compile("[\\w-]++( [\\w-]++(:\\d{1,18})++)++");
+  private static final String OTHER = "not followed ";
+
+  /** A source that was created with another's list has an identity that begins with those words. */
+  private static final Pattern TEXT =
+      Pattern.compile("((?:" + OTHER + ")*+[\\w-]++)((?: [\\w-]++(?::\\d{1,18})++)++)");
 
   /**
    * One topic.
@@ -39,16 +44,16 @@ public record Mirrors(String identity, List<Mirror> followed) {
     String text = options.get(OPTION);
     if (text == null) {
       return NONE;
-    } else if (!TEXT.matcher(text).matches()) {
+    }
+    Matcher matcher = TEXT.matcher(text);
+    if (!matcher.matches()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "option \"%s\" is set by RESUME WITH (mirror = 'same_offsets')".formatted(OPTION));
     }
-    String[] words = text.split(" ", -1);
     return new Mirrors(
-        words[0],
-        Stream.of(words)
-            .skip(1)
+        matcher.group(1),
+        Stream.of(matcher.group(2).strip().split(" ", -1))
             .map(word -> word.split(":", -1))
             .map(
                 parts -> new Mirror(parts[0], Stream.of(parts).skip(1).map(Long::valueOf).toList()))
@@ -73,6 +78,9 @@ public record Mirrors(String identity, List<Mirror> followed) {
     if (followed.isEmpty()) {
       return topicId;
     }
-    return followed.getLast().topicId.equals(topicId) ? identity : "not followed " + topicId;
+    if (followed.getLast().topicId.equals(topicId)) {
+      return identity;
+    }
+    return identity.equals(OTHER + topicId) ? OTHER + identity : OTHER + topicId;
   }
 }

@@ -1,6 +1,8 @@
-package io.tidemark.plan.catalog;
+package io.tidemark.plan.state;
 
-import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,8 @@ public final class BlockedInputs {
       catalog.sources().forEach(source -> add(source.id(), reason));
     } else if (catalog.find(id).orElse(null) instanceof Relation.View view) {
       view.reads().forEach(input -> add(input, reason));
+    } else {
+      catalog.find(id).map(Relation::stream).ifPresent(stream -> add(stream, reason));
     }
   }
 

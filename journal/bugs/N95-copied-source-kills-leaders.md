@@ -1,0 +1,13 @@
+# N95: a copied source killed each leader at its failover
+
+**Found by** a tester of release 0.6.0's mirrors and chart.
+
+**How it showed.** A source that was made from another's `SHOW CREATE` followed a mirror. Each coordinator then died as it came to lead, at every start.
+
+**Cause.** With another's list of mirrors, the source's log had the identity `not followed ID`. That was written into the option, whose parser refused it, and the leader ran the connector without any guard.
+
+**Fix.** The parser reads such an identity, so what 0.6.0 has stored opens, and `RESUME` checks the option before it is logged. `SourceGuard` stands before each monitor, keeper and listing: what they throw rolls the open epochs back and stops that source. A trial that throws refuses its `RESUME`.
+
+**Test.** `MirrorsTest`, and `ThrowingPartsTest`, in which each method of a connector throws in turn.
+
+**What is left.** The comparison of a compacted topic's keys and the reviews of schemas call their connectors without this guard. No input is known that makes them throw.
