@@ -18,6 +18,7 @@ import io.tidemark.coordinator.placement.Heirs;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.SlowWorkers;
+import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
@@ -34,6 +35,7 @@ import io.tidemark.coordinator.state.Migration;
 import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.coordinator.topic.GapReviews;
+import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.LastDay;
@@ -300,6 +302,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Does whatever is due. */
   void step() {
+    if (driver().isPresent()) {
+      watch.renew(state.history().newestCatalog(), source -> state.whyStopped(source) != null);
+    }
     cutTaker.look(state.history().newestCatalog(), state.history().latest());
     if (incidents.isDue()) {
       incidents.look(driver().filter(_ -> !replicas().lacksReplicas()).orElse(null));
@@ -309,12 +314,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       notifier.check();
       membershipManager.check(finishing());
       gateways.forget(membershipManager.departures()::isGoneAndStopped);
-      slowWorkers()
-          .review(
-              state.placement(),
-              replicas(),
-              state.history().latest(),
-              driver().map(EpochDriver::holdup));
+      Optional<StallDetector.Holdup> holdup = driver().map(EpochDriver::holdup);
+      slowWorkers().review(state.placement(), replicas(), state.history().latest(), holdup);
+      rollbacks.review(holdup);
       considerRivals();
       supervise();
       expirePins();
@@ -340,6 +342,18 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         }
       }
       case Recovering _, Placing _ -> {}
+    }
+    if (!(phase instanceof Placing) && watch.hasNewFaults()) {
+      watch.takeFaults().forEach(this::stop);
+      recover("a source's connector has failed");
+    }
+  }
+
+  private void stop(RelationId source, String reason) {
+    if (state.whyStopped(source) == null) {
+      append(
+          new CommitLogRecord.StopSource(
+              source, new SourceFailure(SourceFailure.Kind.OTHER, reason)));
     }
   }
 
@@ -403,6 +417,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     proposed = epoch.stamp();
     meter.observe();
+    pacing.failures().committed(history.newestCatalog(), clock.nanos());
     rollbacks.committed(driver().orElseThrow().overdueNanos());
   }
 
@@ -573,7 +588,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
           .failures()
           .judge(report, state.history().newestCatalog(), clock.nanos())
           .ifPresent(this::append);
-      recover("a view failed: " + report.reason());
+      // Otherwise the worker has it rolled back after a pause.
+      if (!pacing.failures().isHopeless()) {
+        recover("a view failed: " + report.reason());
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Decides whether the operator's word still holds that some workers are gone for good. It is spent
  * once a worker of that name has been heard, since that one may come to know of commits that no

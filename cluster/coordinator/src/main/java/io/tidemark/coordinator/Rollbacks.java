@@ -6,6 +6,7 @@ import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReliableWorkers;
+import io.tidemark.coordinator.placement.Rescue;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.HeldTime;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -27,6 +29,10 @@ final class Rollbacks {
   private final ReliableWorkers trust;
   private final StallDetector stalls;
   private final CutSurvey cuts;
+  private final Rescue rescue;
+
+  /** Those that the last check has found to be stuck. */
+  private List<NodeId> stuck = List.of();
 
   Rollbacks(
       Platform platform,
@@ -37,6 +43,7 @@ final class Rollbacks {
     this.workers = workers;
     this.placements = placements;
     trust = placements.trust();
+    rescue = new Rescue(platform.clock(), workers, trust);
     stalls = new StallDetector(platform.clock());
     cuts = new CutSurvey(platform.network(), platform.clock(), workers);
   }
@@ -44,6 +51,12 @@ final class Rollbacks {
   /** Learns from an epoch that has committed this long after its barrier. */
   void committed(long tookNanos) {
     stalls.committed(tookNanos, timings());
+    rescue.committed();
+  }
+
+  /** Looks for workers that are stuck. It is called at each check, also during a recovery. */
+  void review(Optional<StallDetector.Holdup> holdup) {
+    stuck = rescue.review(state.placement(), placements.index(state.placement()), holdup);
   }
 
   /**
@@ -57,6 +70,7 @@ final class Rollbacks {
         .failedNode(state.placement(), driver.working())
         .map(node -> node + " failed or restarted")
         .or(() -> lacksCopies ? Optional.of("a shard has too few copies") : driver.whyRollBack())
+        .or(() -> judgeStuck(driver))
         .or(() -> judgeHandOver(driver))
         .or(() -> judgeStall(driver));
   }
@@ -69,6 +83,16 @@ final class Rollbacks {
         .filter(_ -> cuts.isUrgent())
         .map(cut ->
             "%s are cut off from %d other workers".formatted(cut.smaller(), cut.larger().size()));
+  }
+
+  /** A replica that joins a generation lacks its sealed epochs, so those have to go. */
+  private Optional<String> judgeStuck(EpochDriver driver) {
+    return stuck.stream()
+        .filter(node ->
+            placements.index(state.placement()).inSync().containsKey(node)
+                || driver.finishing().contains(node))
+        .findFirst()
+        .map(node -> node + " is stuck, since " + trust.whyLeftOut(node));
   }
 
   /**

@@ -1,11 +1,12 @@
 package io.tidemark.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.runtime.Disk;
 import io.tidemark.types.NodeId;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LostWorkersTest {
   private static final NodeId GONE = new NodeId("gone");

@@ -1,10 +1,10 @@
 package io.tidemark.worker;
 
-import io.tidemark.plan.state.FailureCause;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.plan.state.FailureCause;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.LinkProbes;
 import io.tidemark.protocol.Placement;

@@ -582,7 +582,9 @@ class LoggedWindowsTest {
   @ValueSource(booleans = {false, true})
   void aRoundWritesLittleInATurnWhateverIsKept(boolean isOneKey) {
     String query =
-        isOneKey ? "SELECT a.id, b.id AS other FROM a ASOF LEFT JOIN b ON a.s = b.s AND a.ts <= b.ts" : LAG;
+        isOneKey
+            ? "SELECT a.id, b.id AS other FROM a ASOF LEFT JOIN b ON a.s = b.s AND a.ts <= b.ts"
+            : LAG;
     WindowShard logged = new WindowShard(query, true);
     WindowShard trees = new WindowShard(query, false);
     logged.limit(4 << 20, 1 << 30);

@@ -1,5 +1,8 @@
 package io.tidemark.expression;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
@@ -13,8 +16,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A long OR of keys gives what its alternatives give one by one, in far less memory. */
 class KeyListsTest {

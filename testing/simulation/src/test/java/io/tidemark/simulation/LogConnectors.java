@@ -1,7 +1,7 @@
 package io.tidemark.simulation;
 
-import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -16,12 +16,12 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
@@ -7,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Whatever throws, on the leader or in a lane, costs its own relation and no other. */
 class ThrowingPartsTest {
@@ -24,7 +25,15 @@ class ThrowingPartsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "monitor", "latest", "sighting", "look", "planned", "orders", "after", "reader", "poll",
+        "monitor",
+        "latest",
+        "sighting",
+        "look",
+        "planned",
+        "orders",
+        "after",
+        "reader",
+        "poll",
         "recursion"
       })
   void aConnectorThatThrowsCostsOnlyItsSourceAndLosesNothing(String method) {
@@ -45,7 +54,8 @@ class ThrowingPartsTest {
     simulation.runFor(Duration.ofSeconds(20));
     appendToBoth();
 
-    long written = cluster.eventually(session -> session.write("INSERT INTO notes VALUES ($1, 7)", 1));
+    long written =
+        cluster.eventually(session -> session.write("INSERT INTO notes VALUES ($1, 7)", 1));
     assertThat(written).isOne();
     assertThat(query("TABLE all_wires")).containsExactly("3");
 

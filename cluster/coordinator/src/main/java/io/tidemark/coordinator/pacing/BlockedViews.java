@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.pacing;
 
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;
@@ -132,7 +132,11 @@ final class BlockedViews {
    * @param overQuota the views that may store no more input
    */
   List<RelationStatus> errors(
-      Catalog catalog, List<RelationStatus> suspects, List<RelationStatus> committed, List<RelationId> overQuota, long nowNanos) {
+      Catalog catalog,
+      List<RelationStatus> suspects,
+      List<RelationStatus> committed,
+      List<RelationId> overQuota,
+      long nowNanos) {
     List<RelationStatus> errors = new ArrayList<>(suspects);
     blocks.forEach((id, block) -> {
       if (block.isLeftOut && isBlocked(id, catalog, nowNanos)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+
 /**
  * Finds the relation behind a failure that names none. It halts the first so many suspects: more
  * after each failure, and fewer after each calm, until one relation makes the difference. A halt

@@ -1,13 +1,12 @@
 package io.tidemark.coordinator.pacing;
 
-import java.util.OptionalLong;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.state.BlockedInputs;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.ToCoordinator;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * kept up for a minute. If it fails meanwhile it is suspended, and an upsert source is stopped. If
  * that does not help either, it is {@linkplain BlockedViews blocked}. No step gives state up.
  *
- * <p>A failure that repeats always removes something. What fails even while it is halted is left out
- * of the dataflow. If no culprit is known, or it is out already, builds fail and then a {@link
+ * <p>A failure that repeats always removes something. What fails even while it is halted is left
+ * out of the dataflow. If no culprit is known, or it is out already, builds fail and then a {@link
  * CulpritSearch} begins.
  */
 public final class ViewFailures {
@@ -145,7 +145,8 @@ public final class ViewFailures {
 
   private Optional<CommitLogRecord> judgeUnexplained(
       String reason, Catalog catalog, long nowNanos) {
-    boolean repeats = unexplainedNanos.isPresent() && nowNanos - unexplainedNanos.getAsLong() <= REMEMBERED_NANOS;
+    boolean repeats =
+        unexplainedNanos.isPresent() && nowNanos - unexplainedNanos.getAsLong() <= REMEMBERED_NANOS;
     unexplainedNanos = OptionalLong.of(nowNanos);
     if (search == null && found != null && !still.contains(found)) {
       block(found, reason, catalog, nowNanos);
@@ -217,8 +218,8 @@ public final class ViewFailures {
     }
     stopped
         .entrySet()
-        .removeIf(each ->
-            catalog.find(each.getKey()).isEmpty() || stops.apply(each.getValue()) == null);
+        .removeIf(
+            each -> catalog.find(each.getKey()).isEmpty() || stops.apply(each.getValue()) == null);
     still = new HashSet<>(stopped.keySet());
     leftOut = List.of();
     if (slowed.isEmpty() && halted.isEmpty() && still.isEmpty() && search == null) {
@@ -232,7 +233,13 @@ public final class ViewFailures {
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     found = found != null && slowed.containsKey(found) ? found : null;
     blocked.retain(slowed.keySet());
-    List<RelationStatus> blocks = blocked.errors(catalog, search == null ? List.of() : search.blocks(catalog), errors, overQuota, nowNanos);
+    List<RelationStatus> blocks =
+        blocked.errors(
+            catalog,
+            search == null ? List.of() : search.blocks(catalog),
+            errors,
+            overQuota,
+            nowNanos);
     still.addAll(new BlockedInputs(catalog, blocks).all());
     leftOut = blocked.uncompiled(catalog, nowNanos);
     halted.addAll(still);

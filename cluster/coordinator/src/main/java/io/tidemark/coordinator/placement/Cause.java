@@ -10,6 +10,7 @@ public record Cause(String text) {
   static final Cause DISK = new Cause("its disk is slow");
   static final Cause DISTANCE = new Cause("it is far away");
   static final Cause SILENCE = new Cause("it fell silent");
+  static final Cause DEAF = new Cause("the leader's messages do not reach it");
   static final Cause CUT = new Cause("it is cut off from other workers");
 
   static Cause link(NodeId peer) {

@@ -177,7 +177,7 @@ public final class PlacementManager {
       return form(base);
     }
     RecoveryRules rules =
-        new RecoveryRules(redundancy(old, addresses(old)), trust::isTrusted, trust::isCutOff);
+        new RecoveryRules(redundancy(old, addresses(old)), trust::isTrusted, trust::isOutOfReach);
     Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
     List<NodeId> up = workers.up();
     List<ShardPlacement> shards = new ArrayList<>();
@@ -247,7 +247,8 @@ public final class PlacementManager {
    */
   private @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     ReplicaIndex replicas = index(old);
-    RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted, trust::isCutOff);
+    RecoveryRules rules =
+        new RecoveryRules(old.redundancy(), trust::isTrusted, trust::isOutOfReach);
     Function<NodeId, BitSet> onDisk = workers.holdings(old, committedEpoch);
     // To admit such a worker would make the next commit wait for what it is not going to get.
     Function<NodeId, BitSet> holdings =

@@ -189,7 +189,7 @@ final class Reassignment {
     Outdated stuck = outdated.get(node);
     return workers.isUp(node)
         && !cutOff.contains(node)
-        && !trust.isCutOff(node)
+        && !trust.isOutOfReach(node)
         && (stuck == null || clock.nanos() - stuck.sinceNanos() < PlacementLimits.DEAF.toNanos());
   }
 

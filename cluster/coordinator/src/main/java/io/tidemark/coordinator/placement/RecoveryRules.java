@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * promoted, whatever the placement says of it.
  *
  * @param isTrusted false for a node that commits should not wait for if they can help it
- * @param isCutOff true for one that they would wait for in vain, so that it needs a successor
+ * @param isOutOfReach true for one that they would wait for in vain, so that it needs a successor
  */
 record RecoveryRules(
-    Redundancy redundancy, Predicate<NodeId> isTrusted, Predicate<NodeId> isCutOff) {
+    Redundancy redundancy, Predicate<NodeId> isTrusted, Predicate<NodeId> isOutOfReach) {
   /**
    * Returns the replicas that a new generation starts with, or null if no running node has one.
    *
@@ -59,7 +59,7 @@ record RecoveryRules(
     if (redundancy.isMetBy(trusted)) {
       return trusted;
     }
-    List<NodeId> reached = valid.stream().filter(isCutOff.negate()).toList();
+    List<NodeId> reached = valid.stream().filter(isOutOfReach.negate()).toList();
     return reached.isEmpty() ? valid : reached;
   }
 }

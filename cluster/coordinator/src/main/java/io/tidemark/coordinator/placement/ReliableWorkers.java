@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ public final class ReliableWorkers {
   private final StarvedMachines starved;
   private final Clock clock;
   private final Map<NodeId, Cause> causes = new HashMap<>();
+  private Set<NodeId> stuck = Set.of();
   private Set<NodeId> cutOff = Set.of();
   private Set<NodeId> besideCut = Set.of();
   private long cutSeenNanos;
@@ -100,9 +102,22 @@ public final class ReliableWorkers {
     cutSeenNanos = clock.nanos();
   }
 
-  /** Returns whether a survey has just found the node on the smaller side of a cut. */
-  boolean isCutOff(NodeId node) {
-    return cutOff.contains(node) && isCutRecent();
+  /** Takes all that a {@link Rescue} names now, and keeps them out. */
+  void setStuck(SortedMap<NodeId, Cause> named) {
+    stuck = Set.copyOf(named.keySet());
+    named.forEach(this::withdraw);
+  }
+
+  boolean isStuck(NodeId node) {
+    return stuck.contains(node);
+  }
+
+  /**
+   * Returns whether commits would wait for the node in vain: it is stuck, or a survey has just
+   * found it on the smaller side of a cut.
+   */
+  boolean isOutOfReach(NodeId node) {
+    return isStuck(node) || (cutOff.contains(node) && isCutRecent());
   }
 
   /** Returns the workers that a survey has just found on either side of a cut. */

@@ -1,22 +1,24 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.source.SourceGaps;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.types.SqlException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
+
 /**
  * Stands between the leader and a connector's code for one source. Whatever that throws would end
  * the leader, and then each coordinator that takes over. Here it is only noted, and from then on
@@ -121,7 +123,8 @@ final class SourceGuard {
 
   private void fail(Throwable thrown) {
     LOG.error("The connector of source {} has failed", name, thrown);
-    fault = thrown instanceof SqlException ? thrown.getMessage() : "internal error (" + thrown + ")";
+    fault =
+        thrown instanceof SqlException ? thrown.getMessage() : "internal error (" + thrown + ")";
   }
 
   private final class StandIn implements SourceMonitor, SourceMonitor.Listing {

@@ -1,7 +1,12 @@
 package io.tidemark.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.DefaultRights;
+import io.tidemark.plan.rights.Schema;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,11 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.rights.Schema;
-import io.tidemark.plan.rights.Access;
 /**
  * The schemas, privileges and comments of a catalog, as their difference from an earlier one's. It
  * grows with what has changed, and not with what there is.
@@ -86,7 +87,8 @@ public record AccessDelta(
     SortedMap<RelationId, SortedMap<String, String>> comments =
         changed(earlier.comments(), later.comments(), AccessDelta::changedComments);
     missing(earlier.comments(), later.comments())
-        .forEach(id -> comments.put(id, changedComments(earlier.comments().get(id), new TreeMap<>())));
+        .forEach(
+            id -> comments.put(id, changedComments(earlier.comments().get(id), new TreeMap<>())));
     return new AccessDelta(
         changed(earlier.ownSchemas(), later.ownSchemas(), ChangedSchema::between),
         missing(earlier.ownSchemas(), later.ownSchemas()),

@@ -1,11 +1,9 @@
 package io.tidemark.coordinator.state;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.Access;
-import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
@@ -19,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog as its difference from an earlier one. The log holds these, and so does a snapshot,
@@ -126,8 +125,7 @@ public record CatalogDelta(
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */
-  static <T> List<Run> split(
-      List<T> earlier, List<T> later, Function<T, ?> key, List<T> own) {
+  static <T> List<Run> split(List<T> earlier, List<T> later, Function<T, ?> key, List<T> own) {
     Map<Object, Integer> positions = new HashMap<>();
     for (int i = 0; i < earlier.size(); i++) {
       positions.put(key.apply(earlier.get(i)), i);

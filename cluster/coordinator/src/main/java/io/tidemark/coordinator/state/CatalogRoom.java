@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.ddl.Transactions;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -9,6 +8,7 @@ import io.tidemark.plan.StoredGraph.TableCount;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Compaction;
@@ -76,9 +76,14 @@ public final class CatalogRoom {
     boolean addsColumns =
         after.userRelations().stream()
             .anyMatch(each ->
-                before.find(each.id()).filter(old -> old.columns().size() < each.columns().size()).isPresent()
+                before
+                        .find(each.id())
+                        .filter(old -> old.columns().size() < each.columns().size())
+                        .isPresent()
                     && bytesOf(each) > DEFINITION_BYTES);
-    if (after.nextId() == before.nextId() && !addsColumns && !altersLargeDefinition(before, after)) {
+    if (after.nextId() == before.nextId()
+        && !addsColumns
+        && !altersLargeDefinition(before, after)) {
       return;
     }
     // Old versions do not count, or no view with many dependents could be repaired. Young tables
@@ -88,9 +93,10 @@ public final class CatalogRoom {
         after.builds().stream().flatMap(build -> build.replaces().stream()).collect(toSet());
     lasting.removeIf(relation -> replaced.contains(relation.id()));
     boolean grows =
-        addsColumns || lasting.stream()
-            .anyMatch(relation ->
-                relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
+        addsColumns
+            || lasting.stream()
+                .anyMatch(relation ->
+                    relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
     Size afterwards = sizeOf(lasting);
     Size retired = sizeOfRetired(before, held);
     for (Heap heap : heaps.apply(placement)) {
@@ -166,7 +172,10 @@ public final class CatalogRoom {
     long defaults = relation.defaults().stream().mapToLong(each -> Codec.encode(each).length).sum();
     return defaults
         + Math.max(
-            text, graph == null ? Math.max(DEFINITION_BYTES, declaredBytes(relation)) : Compaction.plainLength(graph.encoded()));
+            text,
+            graph == null
+                ? Math.max(DEFINITION_BYTES, declaredBytes(relation))
+                : Compaction.plainLength(graph.encoded()));
   }
 
   private static long declaredBytes(Relation relation) {

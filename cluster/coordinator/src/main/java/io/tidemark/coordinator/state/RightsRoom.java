@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogBuilder;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.Access;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -10,7 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import io.tidemark.plan.rights.Access;
+
 /**
  * Refuses to let all that a catalog has besides its relations outgrow some node's heap: roles,
  * privileges, schemas and comments. That is measured as it is sent, so no part can be forgotten.
@@ -26,7 +27,8 @@ final class RightsRoom {
   private RightsRoom() {}
 
   /** Takes the catalogs that readers keep, in their order. */
-  static void check(Catalog before, Catalog after, List<Catalog> held, List<CatalogRoom.Heap> heaps) {
+  static void check(
+      Catalog before, Catalog after, List<Catalog> held, List<CatalogRoom.Heap> heaps) {
     CatalogRoom.Heap least =
         heaps.stream().min(Comparator.comparingLong(CatalogRoom.Heap::bytes)).orElse(null);
     if (least == null) {
@@ -52,7 +54,9 @@ final class RightsRoom {
   private static long encodedBytes(Catalog catalog) {
     CatalogBuilder rest =
         catalog.removing(catalog.userRelations().stream().map(Relation::id).toList()).next();
-    return Codec.encode(rest.version(0).nextId(0).access(catalog.access()).grants(catalog.grants()).build()).length;
+    return Codec.encode(
+            rest.version(0).nextId(0).access(catalog.access()).grants(catalog.grants()).build())
+        .length;
   }
 
   /** Catalogs share their entries, but not a map or list in which one has changed. */

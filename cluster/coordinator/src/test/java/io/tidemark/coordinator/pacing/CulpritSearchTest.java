@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.pacing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -15,7 +17,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Plays epochs that fail, with or without naming a culprit, until some relations are removed. */
 class CulpritSearchTest {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.pacing;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ViewFailuresTest {
@@ -78,7 +78,20 @@ class ViewFailuresTest {
   @Test
   void aFollowedTableThatKeepsFailingIsHaltedByItsOwnIdUntilItsSourceResumes() {
     RelationId source = new RelationId(1001);
-    catalog = new Catalog(1, 1002, List.of(new Relation.SourceTable(VIEW, RelationHeader.inPublic("t"), List.of(), List.of(), source, "public", "t", false)));
+    catalog =
+        new Catalog(
+            1,
+            1002,
+            List.of(
+                new Relation.SourceTable(
+                    VIEW,
+                    RelationHeader.inPublic("t"),
+                    List.of(),
+                    List.of(),
+                    source,
+                    "public",
+                    "t",
+                    false)));
     SourceFailure stop = new SourceFailure(SourceFailure.Kind.OTHER, "it is broken");
     Function<RelationId, SourceFailure> stops = id -> id.equals(source) ? stop : null;
 

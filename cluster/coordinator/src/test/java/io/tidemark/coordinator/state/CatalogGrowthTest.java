@@ -1,9 +1,15 @@
 package io.tidemark.coordinator.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.DefaultRights;
 import io.tidemark.plan.rights.Privilege;
+import io.tidemark.plan.rights.Schema;
+import io.tidemark.plan.rights.User;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -14,12 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.tidemark.plan.rights.Access;
-import io.tidemark.plan.rights.Schema;
-import io.tidemark.plan.rights.User;
 
 /** Each part of a catalog is logged by what changes, and may grow only as far as there is room. */
 class CatalogGrowthTest {
@@ -50,11 +50,13 @@ class CatalogGrowthTest {
             catalog.withAccess(
                 access.listing(
                     Map.of(TABLE, grant.apply(access.relations().getOrDefault(TABLE, Acl.NONE)))));
-        case GRANTED_RELATIONS -> catalog.withAccess(access.listing(Map.of(id, grant.apply(Acl.NONE))));
+        case GRANTED_RELATIONS ->
+            catalog.withAccess(access.listing(Map.of(id, grant.apply(Acl.NONE))));
         case GRANTS_ON_THE_DATABASE ->
             catalog.withAccess(access.withDatabase(grant.apply(access.onDatabase())));
         case GRANTS_ON_ONE_SCHEMA ->
-            catalog.withAccess(access.withSchema("public", open.withGranted(grant.apply(open.acl()))));
+            catalog.withAccess(
+                access.withSchema("public", open.withGranted(grant.apply(open.acl()))));
         case SCHEMAS -> catalog.withAccess(access.withSchema(name, new Schema(number, name, null)));
         case DEFAULT_RIGHTS ->
             catalog.withAccess(

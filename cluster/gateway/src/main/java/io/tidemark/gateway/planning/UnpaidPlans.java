@@ -1,15 +1,15 @@
 package io.tidemark.gateway.planning;
 
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.function.Predicate;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 
 /**
  * Bounds the plans that the templates of one event loop hold and no session pays for. A template
@@ -22,7 +22,10 @@ final class UnpaidPlans {
 
   /** It keeps nothing alive, since a long text must not outlive its statement. */
   private record Entry(
-      WeakReference<Template> template, WeakReference<CompletableFuture<Plan>> plan, long catalogVersion, long bytes) {}
+      WeakReference<Template> template,
+      WeakReference<CompletableFuture<Plan>> plan,
+      long catalogVersion,
+      long bytes) {}
 
   private final long maxBytes;
   private final Queue<Entry> finished = new ConcurrentLinkedQueue<>();

@@ -114,11 +114,13 @@ class PlanCacheTest {
   }
 
   private static Plan planOf(Template template) {
- return planOf(template, 0);
-}
+    return planOf(template, 0);
+  }
 
-private static Plan planOf(Template template, long catalogVersion) {
-    return template.planFor(Catalog.EMPTY.asVersion(catalogVersion), Outlook.of(Zone.UTC)).resultNow();
+  private static Plan planOf(Template template, long catalogVersion) {
+    return template
+        .planFor(Catalog.EMPTY.asVersion(catalogVersion), Outlook.of(Zone.UTC))
+        .resultNow();
   }
 
   @Test

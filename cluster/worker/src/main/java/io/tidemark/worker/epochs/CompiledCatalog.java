@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import java.util.function.Supplier;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.lane.DataflowPlan;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog, compiled, with the instances of its dataflow. Each belongs to one lane. */
@@ -72,7 +72,8 @@ final class CompiledCatalog {
     while (low < high) {
       int middle = (low + high) / 2;
       try {
-        var _ = DataflowPlan.of(catalog.upTo(middle + 1), shards, paced, () -> 0, null).newDataflow();
+        var _ =
+            DataflowPlan.of(catalog.upTo(middle + 1), shards, paced, () -> 0, null).newDataflow();
         low = middle + 1;
       } catch (RuntimeException | StackOverflowError _) {
         high = middle;

@@ -426,7 +426,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
                 .filter(node -> !node.equals(context.self()))
                 .toList();
         if (!senders.isEmpty()) {
-          fetch(replica, senders.get((replica.shard + replica.attempts) % senders.size()));
+          // A rollback ends all transfers, so the next generation begins with another sender.
+          long turn = replica.shard + replica.attempts + placement.generation();
+          fetch(replica, senders.get((int) (turn % senders.size())));
         }
       }
     }

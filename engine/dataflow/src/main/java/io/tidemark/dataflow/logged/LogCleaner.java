@@ -140,7 +140,9 @@ final class LogCleaner {
       shape.reach.trim(list, index.keptMicros());
       list.close();
       for (int each = list.head;
-          each < list.end && list.time(each) < log.roundHorizon && bytes <= TurnBudget.MAX_TURN_BYTES;
+          each < list.end
+              && list.time(each) < log.roundHorizon
+              && bytes <= TurnBudget.MAX_TURN_BYTES;
           each++) {
         bytes += list.bytesOf(each);
       }

@@ -9,8 +9,8 @@ import io.tidemark.types.Vector;
 import java.util.function.LongConsumer;
 
 /**
- * Adds up a program's steps and the results that they hold. Each step keeps to a limit of its own, but a
- * statement can have thousands of them.
+ * Adds up a program's steps and the results that they hold. Each step keeps to a limit of its own,
+ * but a statement can have thousands of them.
  */
 final class BufferMeter {
   /** Most programs stay below this, and are never charged. */

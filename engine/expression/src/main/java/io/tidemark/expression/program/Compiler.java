@@ -30,7 +30,8 @@ final class Compiler {
     this(block, hoistsConstants, size, null);
   }
 
-  private Compiler(Block block, boolean hoistsConstants, ProgramSize size, @Nullable Compiler outer) {
+  private Compiler(
+      Block block, boolean hoistsConstants, ProgramSize size, @Nullable Compiler outer) {
     this.size = size;
     this.block = block;
     this.hoistsConstants = hoistsConstants;
@@ -52,7 +53,8 @@ final class Compiler {
 
   private ProgramStep build(Expr expression) {
     if (hoistsConstants && isConstant(expression)) {
-      return block.add(new ConstantStep(expression, contains(expression, Expr.Parameter.class), size));
+      return block.add(
+          new ConstantStep(expression, contains(expression, Expr.Parameter.class), size));
     }
     return switch (expression) {
       case Expr.ColumnRef(int index, SqlType type) ->
@@ -96,7 +98,8 @@ final class Compiler {
               new CatchStep(
                   arguments.getFirst(),
                   call.function().equals(Functions.ERROR_OF),
-                  hoistsConstants, size));
+                  hoistsConstants,
+                  size));
       case "in" ->
           compile(membership(arguments.getFirst(), arguments.subList(1, arguments.size())));
       default -> apply(overload, arguments);

@@ -1,12 +1,12 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TextFormat;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
 import java.util.List;
 

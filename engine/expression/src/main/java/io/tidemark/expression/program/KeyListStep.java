@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A long OR of {@link Alternative}s over the same fields, which is what {@code (a, b) IN (…)}
  * becomes. Their constants are sorted once and searched, since a step for each would hold a vector

@@ -2,6 +2,7 @@ package io.tidemark.expression.program;
 
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+
 /** Adds up what a program's steps take before any row comes, with those of its inner programs. */
 final class ProgramSize {
   /** A step with its empty vector, its block and its share of the compiler's maps. */

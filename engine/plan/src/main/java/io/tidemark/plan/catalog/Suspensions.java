@@ -34,7 +34,9 @@ record Suspensions(
     return new Suspensions(reasons, running, held);
   }
 
-  /** Stops all operators of a relation of any kind. Only workers' catalogs have other than views. */
+  /**
+   * Stops all operators of a relation of any kind. Only workers' catalogs have other than views.
+   */
   Suspensions leavingOut(RelationId relation, String reason) {
     SortedMap<RelationId, String> all = new TreeMap<>(reasons);
     all.putIfAbsent(relation, reason);

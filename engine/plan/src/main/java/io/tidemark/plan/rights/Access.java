@@ -1,6 +1,5 @@
 package io.tidemark.plan.rights;
 
-import java.util.Objects;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -9,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package io.tidemark.plan.rights;
 
-import java.util.Optional;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.AbstractList;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,7 +69,8 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
         ? other
         : new Roles(
             users.stream()
-                .map(own -> Optional.ofNullable(other.find(own.name())).filter(own::equals).orElse(own))
+                .map(own ->
+                    Optional.ofNullable(other.find(own.name())).filter(own::equals).orElse(own))
                 .toList());
   }
 

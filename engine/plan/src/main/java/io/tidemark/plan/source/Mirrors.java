@@ -1,10 +1,10 @@
 package io.tidemark.plan.source;
 
-import java.util.regex.Matcher;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;

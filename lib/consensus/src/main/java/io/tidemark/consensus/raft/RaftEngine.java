@@ -118,7 +118,8 @@ public final class RaftEngine {
                 .setRandom(new Random(random.nextLong()))
                 .setTransport(gate)
                 .setStore(new StoreAdapter(store))
-                .setStateMachine(new MachineAdapter(platform, store.log(), listener, this::takeSnapshot))
+                .setStateMachine(
+                    new MachineAdapter(platform, store.log(), listener, this::takeSnapshot))
                 .setRaftNodeReportListener(this::onReport)
                 .build();
     store.onSync(this::countOwnCopy);
