@@ -17,7 +17,6 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.Membership;
 import io.tidemark.coordinator.state.Migration;
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.ToCoordinator;
@@ -537,15 +536,13 @@ public final class Coordinator {
           return;
         }
       } else if (record instanceof CommitLogRecord.StopSource stop) {
-        LOG.error(
-            "Source {} has stopped: {}",
-            state
-                .history()
-                .newestCatalog()
-                .find(stop.source())
-                .map(Relation::name)
-                .orElse("(dropped)"),
-            stop.failure().message());
+        state
+            .history()
+            .newestCatalog()
+            .find(stop.source())
+            .ifPresent(source ->
+                LOG.error(
+                    "Source {} has stopped: {}", source.name(), stop.failure().messageFor(source)));
       }
       announcer.tellAll();
     }

@@ -9,6 +9,7 @@ import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.protocol.ClusterReport.SourceReport;
 import io.tidemark.protocol.SourceProgress;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Says how a source stands, and what holds it up. */
 record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats workers) {
   SourceReport report(Relation.Source source) {
+    SourceReport report = worded(source);
+    return report.error() == null
+        ? report
+        : new SourceReport(
+            report.name(), report.state(), report.lagEvents(), WayOn.shown(report.error(), source));
+  }
+
+  private SourceReport worded(Relation.Source source) {
     // A new leader can be asked before it has planned an epoch.
     watch.begin(source);
     SourceStates states = new SourceStates(state, watch, workers);

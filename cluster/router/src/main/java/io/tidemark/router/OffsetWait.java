@@ -95,7 +95,7 @@ final class OffsetWait {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped, and may have read another event at that offset: %s"
-              .formatted(source, SourceFailure.fromStored(stopped).message()));
+              .formatted(source, SourceFailure.fromStored(stopped).messageFor(read)));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
     TailDoubt doubt = now.connector().doubtAbout(partition);
@@ -136,7 +136,7 @@ final class OffsetWait {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped before that offset: %s"
-              .formatted(source.name(), SourceFailure.fromStored(stopped).message()));
+              .formatted(source.name(), SourceFailure.fromStored(stopped).messageFor(source)));
     }
   }
 }

@@ -115,7 +115,7 @@ record SlotWaits(Visibility visibility, WakeUp wakeUp, Loop loop) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "source \"%s\" has stopped: %s"
-              .formatted(source.name(), SourceFailure.fromStored(stopped).message()));
+              .formatted(source.name(), SourceFailure.fromStored(stopped).messageFor(source)));
     }
   }
 

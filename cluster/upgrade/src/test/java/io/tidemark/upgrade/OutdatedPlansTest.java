@@ -135,7 +135,7 @@ class OutdatedPlansTest {
     assertThat(OldCluster.spoiledIn(marked)).containsExactly("fees");
     for (String query : List.of("TABLE fees", "TABLE total", "INSERT INTO t SELECT a FROM fees")) {
       assertThatThrownBy(() -> OldCluster.checkRead(query, marked))
-          .hasMessageContaining("ALTER VIEW \"fees\" ACCEPT STATE");
+          .hasMessageContaining("ALTER VIEW public.fees ACCEPT STATE");
     }
     OldCluster.checkRead("TABLE fixed", marked);
     OldCluster.checkRead("TABLE total", OldCluster.after("ALTER VIEW fees ACCEPT STATE", marked));

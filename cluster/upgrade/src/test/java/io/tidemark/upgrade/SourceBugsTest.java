@@ -239,7 +239,7 @@ class SourceBugsTest {
                     JSON + ", envelope = 'debezium'"))
             .run("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM \"My \"\"s\"")
             .judged();
-    String accept = "ALTER SOURCE \"My \"\"s\" ACCEPT STATE";
+    String accept = "ALTER SOURCE public.\"My \"\"s\" ACCEPT STATE";
 
     assertThatThrownBy(() -> OldCluster.checkRead("TABLE v", marked))
         .hasMessageContainingAll("changed its partition", "without a schema (in doc)", accept);

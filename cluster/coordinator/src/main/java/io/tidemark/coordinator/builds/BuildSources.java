@@ -58,7 +58,8 @@ final class BuildSources {
       SourceFailure stopped = state.failureOf(id);
       // A source that waits before one event has its history, like one that is paused.
       if (stopped != null && (isFirstReader || (own != null && stopped.event() == null))) {
-        return Optional.of("source %s has stopped: %s".formatted(source.name(), stopped.message()));
+        return Optional.of(
+            "source %s has stopped: %s".formatted(source.name(), stopped.messageFor(source)));
       }
       SourceState standstill = SourceState.standstillOf(source, state);
       if (standstill != null

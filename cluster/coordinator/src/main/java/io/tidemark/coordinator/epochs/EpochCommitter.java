@@ -165,7 +165,7 @@ final class EpochCommitter {
               .formatted(
                   catalog.get(reading.source()).name(),
                   catalog.get(reading.view()).name(),
-                  failure.message()));
+                  failure.messageFor(catalog.get(reading.source()))));
     } else if (state.whyStopped(reading.source()) == null
         // An epoch from before a RESUME still reports the failure that this has dealt with.
         && catalog

@@ -13,12 +13,12 @@ import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SinkPosition;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.text.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -143,7 +143,7 @@ public final class SinkChecks {
           Check.decided(
               Optional.ofNullable(progress.stop())
                   .filter(SinkProgress.Stop::forGood)
-                  .map(stop -> lead + stop.reason())));
+                  .map(stop -> shown(lead + stop.reason(), progress))));
     }
     List<String> slices =
         IntStream.range(0, sink.slices(state.placement().shards().size()))
@@ -162,13 +162,20 @@ public final class SinkChecks {
       return List.of(ofPositions);
     }
     String remedy =
-        ". If another sink has taken its place since the backup, create it again on an empty topic. If none has, run ALTER SINK %1$s SET (shared_topic = true); ALTER SINK %1$s RESUME"
-            .formatted(Identifiers.quoted(sink.name()));
+        shown(
+            ". If another sink has taken its place since the backup, create it again on an empty topic. If none has, "
+                + WayOn.bySharingTopic(),
+            progress);
     return List.of(
         ofPositions,
         ask(
             target.doubtAboutEnd(slices).thenApply(doubt -> doubt.map(why -> lead + why + remedy)),
             ifSilent));
+  }
+
+  private String shown(String error, SinkProgress progress) {
+    Catalog catalog = state.history().newestCatalog();
+    return progress.versionIn(catalog).map(id -> WayOn.shown(error, catalog.get(id))).orElse(error);
   }
 
   private boolean awaitsFirstResume(SinkProgress progress) {

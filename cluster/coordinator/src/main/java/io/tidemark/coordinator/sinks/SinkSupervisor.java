@@ -13,6 +13,7 @@ import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.SinkProgress.Dropped;
 import io.tidemark.plan.catalog.SinkProgress.Stop;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.ClusterReport.SinkReport;
@@ -350,7 +351,12 @@ public final class SinkSupervisor {
     }
     long sent = sentEpoch(progress);
     return new SinkReport(
-        sink.name(), word, sent, backlogBytes(progress), error, dates.ageMicros(sent, latest));
+        sink.name(),
+        word,
+        sent,
+        backlogBytes(progress),
+        error == null ? null : WayOn.shown(error, catalog.get(progress.version())),
+        dates.ageMicros(sent, latest));
   }
 
   private long sentEpoch(SinkProgress progress) {

@@ -6,9 +6,9 @@ import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.source.Mirrors;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.types.NodeId;
-import io.tidemark.types.text.Identifiers;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -163,8 +163,8 @@ final class ArchiveWatch {
             .flatMap(each -> Stream.ofNullable(each.hole()))
             .findFirst()
             .map(text ->
-                "%s, so no backfill can begin before that; to accept this, run ALTER SOURCE %s RESUME ARCHIVE"
-                    .formatted(text, Identifiers.quoted(source.name())));
+                "%s, so no backfill can begin before that; to accept this, run %s RESUME ARCHIVE"
+                    .formatted(text, WayOn.ALTER_SOURCE));
     Optional<String> delay =
         Optional.of("committed events have waited for %d s".formatted(ageNanos / 1_000_000_000))
             .filter(_ -> ageNanos > OVERDUE_NANOS && !options.isPaused());
@@ -189,7 +189,11 @@ final class ArchiveWatch {
       state = error.isPresent() || !isKnown ? "behind" : "running";
     }
     return new ClusterReport.ArchiveReport(
-        source.name(), state, error.orElse(null), ageNanos / 1000, List.copyOf(extents.values()));
+        source.name(),
+        state,
+        error.map(text -> WayOn.shown(text, source)).orElse(null),
+        ageNanos / 1000,
+        List.copyOf(extents.values()));
   }
 
   private Optional<ArchiveStanding.Trouble> trouble() {

@@ -76,7 +76,7 @@ public final class ReadingChanges {
                 || uses.contains(new ColumnUses.Use(view.id(), column.name())))) {
           return Optional.of(
               ("\"%1$s\" would read column \"%2$s\" by another %3$s than source %4$s did, as before offset %5$d of partition %6$d; "
-                      + "if the present value is right for those events too, run ALTER SOURCE %4$s SET (%7$s = ''); "
+                      + "if the present value is right for those events too, run ALTER SOURCE %8$s SET (%7$s = ''); "
                       + "otherwise read a view that has counted them, or a new source whose start_at is after the change")
                   .formatted(
                       view.name(),
@@ -85,7 +85,8 @@ public final class ReadingChanges {
                       source.name(),
                       change.offsets()[partitions.getFirst()],
                       partitions.getFirst(),
-                      option.formerOption()));
+                      option.formerOption(),
+                      source.qualifiedName().quoted()));
         }
       }
     }

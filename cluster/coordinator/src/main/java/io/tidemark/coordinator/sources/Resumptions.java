@@ -100,7 +100,9 @@ public final class Resumptions {
     for (Statement.Step step : transaction.steps()) {
       Verdict verdict =
           resumedBy(step, transaction)
-              .map(source -> tryToDecide((Statement.PauseSource) step.ddl(), source, sinceMillis))
+              .map(source ->
+                  shown(
+                      tryToDecide((Statement.PauseSource) step.ddl(), source, sinceMillis), source))
               .orElse(GO_ON);
       switch (verdict) {
         case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
@@ -123,6 +125,12 @@ public final class Resumptions {
         request.gateway(),
         request.id(),
         new Command.Define(transaction.with(steps), sent.author(), sent.locks()));
+  }
+
+  private static Verdict shown(Verdict verdict, Relation.Source source) {
+    return verdict instanceof Refuse(String reason)
+        ? new Refuse(WayOn.shown(reason, source))
+        : verdict;
   }
 
   /** Returns the source that a step resumes, unless its own transaction creates that. */
@@ -207,7 +215,7 @@ public final class Resumptions {
     }
     if (!found.identity().equals(progress.identity())) {
       return new Refuse(
-          "source %s cannot go on: %s".formatted(source.name(), WayOn.inOtherTopic(source.name())));
+          "source %s cannot go on: %s".formatted(source.name(), WayOn.inOtherTopic()));
     }
     if (SourceState.standstillOf(source, state) == null) {
       return GO_ON;
@@ -222,7 +230,7 @@ public final class Resumptions {
     if (!gone.isEmpty()) {
       return new Refuse(
           "unread events of source %s are gone from partitions %s; %s"
-              .formatted(source.name(), gone, WayOn.pastGap(source.name())));
+              .formatted(source.name(), gone, WayOn.pastGap()));
     }
     // Where no second reader can make a trial, the source stops again if the cause is still there.
     return stopped == null || watch.hasOneReader(source)

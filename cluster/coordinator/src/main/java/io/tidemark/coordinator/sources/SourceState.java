@@ -83,7 +83,7 @@ public sealed interface SourceState {
           case Held held -> ": " + held.reason;
           case Unreachable unreachable -> ": " + unreachable.reason;
           case Paused _ -> "; resume it first";
-          case Stopped stopped -> ": " + stopped.failure.message();
+          case Stopped stopped -> ": " + stopped.failure.messageFor(source);
         };
     return "source %s %s%s".formatted(source.name(), predicate(), detail);
   }

@@ -228,7 +228,7 @@ public final class GapReviews implements AutoCloseable {
         review.vanished.resultNow().entrySet().stream()
             .filter(lost -> review.questions.isEmpty() || waiting.contains(lost.getKey()))
             .filter(lost -> mustHaveAllKeys(source, latest, lost.getKey()))
-            .map(lost -> describe(source.name(), lost.getKey(), lost.getValue()))
+            .map(lost -> describe(lost.getKey(), lost.getValue()))
             .findFirst()
             .orElse(null);
     gaps.rest(loss == null ? nowNanos : nowNanos + RETRY_NANOS, restedNanos, null);
@@ -243,9 +243,9 @@ public final class GapReviews implements AutoCloseable {
     }
   }
 
-  private static String describe(String source, int partition, Vanished lost) {
+  private static String describe(int partition, Vanished lost) {
     return "partition %d lacks %d of the stored keys, such as %s, so compaction may have removed deletes that were unread for longer than delete.retention.ms; %s"
-        .formatted(partition, lost.count, String.join(", ", lost.examples), WayOn.pastGap(source));
+        .formatted(partition, lost.count, String.join(", ", lost.examples), WayOn.pastGap());
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.tidemark.connectors.archive;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.types.text.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -118,8 +118,8 @@ final class Ownership {
     }
     return new Right(
         0,
-        "another source or cluster writes to %s; to take it over, run ALTER SOURCE %s RESUME ARCHIVE"
-            .formatted(options.url(), Identifiers.quoted(order.source().name())),
+        "another source or cluster writes to %s; to take it over, run %s RESUME ARCHIVE"
+            .formatted(options.url(), WayOn.ALTER_SOURCE),
         starts);
   }
 

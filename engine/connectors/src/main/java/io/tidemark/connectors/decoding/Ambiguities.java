@@ -95,7 +95,7 @@ public final class Ambiguities {
     if (first == null && columns.test(column)) {
       first =
           "has a string for column \"%s\" that may be %s, %s"
-              .formatted(column, readings, WayOn.bySetting(source.name(), option, value));
+              .formatted(column, readings, WayOn.bySetting(option, value));
     }
   }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A source of an earlier release gets each correction of a value, but goes on reading its keys
  * as it did, since rows and groups are stored under them.
  *
- * @param source its name, for the statements that errors advise
  * @param debezium whether the events are Debezium's change events
  * @param rejectsAmbiguous false for a source from before {@code key_version = '4'}
  * @param onDefault what to do at a default that Kafka Connect may have put for a NULL
@@ -37,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 @RecordBuilder
 public record DecodingRules(
-    String source,
     TimestampUnits timestampUnits,
     BinaryText binaryText,
     Set<BinaryText> formerBinaryTexts,
@@ -63,7 +61,6 @@ public record DecodingRules(
   /** Makes the rules of a new source that has no other option. */
   public DecodingRules(TimestampUnits timestampUnits) {
     this(
-        "",
         timestampUnits,
         BinaryText.UNKNOWN,
         Set.of(),
@@ -89,7 +86,6 @@ public record DecodingRules(
       DecodingVersion version) {
     boolean upserts = Upserts.feed(source);
     return new DecodingRules(
-        source.name(),
         TimestampUnits.of(options, source.columns()),
         BinaryText.of(options),
         BinaryText.formerOf(options),
@@ -207,6 +203,6 @@ public record DecodingRules(
 
   /** Returns the end of a sentence that has the statements with which the source goes on. */
   public String accepting(String option) {
-    return WayOn.bySetting(source, option, "accept");
+    return WayOn.bySetting(option, "accept");
   }
 }

@@ -78,7 +78,6 @@ public record KafkaSource(
         // that it never serves. It is off because a lost record looks the same.
         // See journal/stops-at-gaps.md.
         new GapRule.Options(
-            source.name(),
             options
                 .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
                 .equals(SourceGaps.SKIP)),

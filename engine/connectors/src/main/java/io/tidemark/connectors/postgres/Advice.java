@@ -1,6 +1,7 @@
 package io.tidemark.connectors.postgres;
 
 import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.text.Identifiers;
@@ -11,16 +12,11 @@ final class Advice {
 
   static String byWidening(QualifiedName table, String column, SqlType type) {
     return "run ALTER TABLE %s ALTER COLUMN %s TYPE %s"
-        .formatted(written(table), Identifiers.quoted(column), TypeNames.declared(type));
+        .formatted(table.quoted(), Identifiers.quoted(column), TypeNames.declared(type));
   }
 
-  static String byNewSnapshot(QualifiedName source) {
-    return "To copy its tables anew, run ALTER SOURCE %s RESUME WITH (snapshot = 'again')"
-        .formatted(written(source));
-  }
-
-  private static String written(QualifiedName name) {
-    return (name.isInPublic() ? "" : Identifiers.quoted(name.schema()) + ".")
-        + Identifiers.quoted(name.name());
+  static String byNewSnapshot() {
+    return "To copy its tables anew, run %s RESUME WITH (snapshot = 'again')"
+        .formatted(WayOn.ALTER_SOURCE);
   }
 }

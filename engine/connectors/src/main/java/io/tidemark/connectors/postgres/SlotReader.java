@@ -116,7 +116,7 @@ public final class SlotReader implements SourceReader {
   }
 
   private boolean stop(Crew own, @Nullable String cause) {
-    note(own, cause + ". " + Advice.byNewSnapshot(source.definition.qualifiedName()), null);
+    note(own, cause + ". " + Advice.byNewSnapshot(), null);
     own.close();
     return false;
   }

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * journal/added-columns-of-upserts.md. Safe from any thread.
  */
 public final class LateRenames {
-  private final String source;
   private final List<Column> columns;
   private final Set<String> keyColumns;
   private final FieldMatcher matcher;
@@ -39,7 +38,6 @@ public final class LateRenames {
     this.columns = columns;
     this.known = known;
     this.isGuarded = isGuarded;
-    source = rules.source();
     keyColumns = rules.keyColumns();
     matcher = new FieldMatcher(columns, rules);
   }
@@ -119,7 +117,7 @@ public final class LateRenames {
 
   /** Words the statements that add some entries to the option, and resume the source. */
   String wayOnWith(List<Alias> more) {
-    return WayOn.bySetting(source, ColumnAliases.OPTION, known.optionWith(more));
+    return WayOn.bySetting(ColumnAliases.OPTION, known.optionWith(more));
   }
 
   /** Returns whether the option names any field for a column. */

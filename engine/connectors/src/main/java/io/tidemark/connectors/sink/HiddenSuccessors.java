@@ -2,6 +2,7 @@ package io.tidemark.connectors.sink;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.plan.catalog.SinkProgress.Identity;
+import io.tidemark.plan.source.WayOn;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -40,8 +41,8 @@ record HiddenSuccessors(KafkaSink sink, SinkBrokers brokers, String slice, Strin
           SinkFailure.Kind.LASTING,
           ("%s, and the brokers do not show whether another sink has taken its place; if one has, as"
                   + " in commits that the cluster has lost, create the sink again on an empty topic,"
-                  + " and otherwise run ALTER SINK %2$s SET (shared_topic = true); ALTER SINK %2$s RESUME")
-              .formatted(doubt.get(), sink.quotedName));
+                  + " and otherwise %s")
+              .formatted(doubt.get(), WayOn.bySharingTopic()));
     }
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
-import io.tidemark.types.text.Identifiers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +43,6 @@ public final class KafkaSink implements SinkTarget {
   final String topic;
   final String progressTopic;
   final String identitySuffix;
-  final String quotedName;
   final boolean sharesTopic;
   private final String brokers;
   private final BrokerLogin login;
@@ -56,7 +54,6 @@ public final class KafkaSink implements SinkTarget {
   public KafkaSink(Sink sink, Consumer<SliceWriter> onNewWriter) {
     this.onNewWriter = onNewWriter;
     identitySuffix = sink.identitySuffix();
-    quotedName = Identifiers.quoted(sink.name());
     sharesTopic = sink.sharesTopic();
     SourceOptions options = new SourceOptions(sink.options());
     for (String common : Sink.COMMON_OPTIONS) {

@@ -54,7 +54,7 @@ class GapRuleTest {
           return clock.wallMillis() + skewMillis;
         }
       };
-  private GapRule gapRule = new GapRule(null, new GapRule.Options("s", false), readersClock);
+  private GapRule gapRule = new GapRule(null, new GapRule.Options(false), readersClock);
 
   @Test
   void aLeaderWithoutTheLastRecordStopsTheReaderOnlyOnceItIsKnownToGetNoProof()
@@ -197,7 +197,7 @@ class GapRuleTest {
     answer("delete", 0);
     assertThat(hasGap(event(1, 7))).isTrue();
 
-    gapRule = new GapRule(null, new GapRule.Options("s", true), readersClock);
+    gapRule = new GapRule(null, new GapRule.Options(true), readersClock);
     assertThat(gapRule.withoutSkippedGaps(0, fetched(event(1, 7)))).isNull();
     answer("delete", 0);
     assertThat(hasGap(event(2, 7), event(100, 8))).isFalse();

@@ -28,7 +28,7 @@ final class KeyPartitions {
       } else if (homes[key] != partition) {
         if (!KeyOrder.isByRecordTime(source)) {
           throw ViewFailure.keyMoved(
-              source.id(), KeyOrder.whyStopped(source, partition, events.offset(row), homes[key]));
+              source.id(), KeyOrder.whyStopped(partition, events.offset(row), homes[key]));
         }
         spread.set(key);
       }

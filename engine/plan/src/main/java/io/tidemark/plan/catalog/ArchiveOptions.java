@@ -23,7 +23,7 @@ public record ArchiveOptions(Map<String, String> options) {
    * Absent, the source may begin an archive but take none over. A restore makes it {@link #PAUSED},
    * and each {@code RESUME ARCHIVE} a new number, which is good for one takeover.
    */
-  private static final String CLAIM = "archive_claim";
+  static final String CLAIM = "archive_claim";
 
   private static final String PAUSED = "paused";
 
@@ -36,11 +36,6 @@ public record ArchiveOptions(Map<String, String> options) {
 
   public static boolean isOption(String name) {
     return name.equals(URL) || name.startsWith(PREFIX);
-  }
-
-  /** Returns those of a source's options that a user may write. */
-  public static Map<String, String> written(Map<String, String> options) {
-    return OptionValues.changed(options, Map.of(CLAIM, ""));
   }
 
   /** Refuses the options that have the prefix, and that no user may write. */

@@ -156,7 +156,7 @@ public record Defect(
     String subject =
         kind == ObjectKind.FUNCTION
             ? "CLUSTER"
-            : "%s \"%s\"".formatted(kind.keywords(), holder.name().replace("\"", "\"\""));
+            : kind.keywords() + " " + holder.qualifiedName().quoted();
     return "If that cannot have happened, run ALTER %s ACCEPT STATE. Otherwise %s"
         .formatted(subject, repair);
   }

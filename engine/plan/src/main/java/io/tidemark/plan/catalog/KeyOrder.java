@@ -20,9 +20,9 @@ public final class KeyOrder {
   }
 
   /** Returns the reason to stop at a record whose key another partition has had. */
-  public static String whyStopped(Relation.Source source, int partition, long offset, int other) {
+  public static String whyStopped(int partition, long offset, int other) {
     return ("in partition %d, the event at offset %d has a key that partition %d has too, and Kafka"
             + " keeps no order between partitions. If the records' times order such keys, %s")
-        .formatted(partition, offset, other, WayOn.bySetting(source.name(), OPTION, RECORD_TIME));
+        .formatted(partition, offset, other, WayOn.bySetting(OPTION, RECORD_TIME));
   }
 }

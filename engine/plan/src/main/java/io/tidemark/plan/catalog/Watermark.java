@@ -20,8 +20,8 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
   /** The watermark before any event, which no time lies before. */
   public static final long NONE = Long.MIN_VALUE;
 
-  private static final String COLUMN = "watermark_column";
-  private static final String DELAY = "watermark_delay_micros";
+  static final String COLUMN = "watermark_column";
+  static final String DELAY = "watermark_delay_micros";
   private static final String MAX_AHEAD = "max_ahead";
   private static final String IDLE_AFTER = "idle_after";
 
@@ -53,13 +53,6 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
     if (options.containsKey(COLUMN) || options.containsKey(DELAY)) {
       throw invalid("a watermark is no option: write WATERMARK FOR among the columns");
     }
-  }
-
-  /** Returns the options that a user has written. */
-  public static Map<String, String> withoutStoredForm(Map<String, String> options) {
-    Map<String, String> written = new TreeMap<>(options);
-    written.keySet().removeAll(List.of(COLUMN, DELAY));
-    return written;
   }
 
   /** Returns the options that stand for the clause. */

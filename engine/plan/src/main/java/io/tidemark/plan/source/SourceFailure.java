@@ -1,11 +1,12 @@
 package io.tidemark.plan.source;
 
+import io.tidemark.plan.catalog.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Why a source cannot be read any further.
  *
- * @param message only for display
+ * @param message only for display, by {@link #messageFor}
  * @param event the one event that is in the way, if the source could go on by rejecting it
  */
 public record SourceFailure(Kind kind, String message, @Nullable EventOffset event) {
@@ -43,6 +44,11 @@ public record SourceFailure(Kind kind, String message, @Nullable EventOffset eve
     String[] head = parts[1].split(" ", 2);
     return new SourceFailure(
         Kind.valueOf(head[0]), parts[2], head.length == 1 ? null : EventOffset.parse(head[1]));
+  }
+
+  /** Returns the message, whose statements name the source as it is called now. */
+  public String messageFor(Relation source) {
+    return WayOn.shown(message, source);
   }
 
   /** Returns it as the one string that the log, its snapshots and backups have for it. */

@@ -1,27 +1,52 @@
 package io.tidemark.plan.source;
 
-import io.tidemark.types.text.Identifiers;
+import io.tidemark.plan.catalog.Relation;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Words the statements with which a stopped source goes on. */
+/**
+ * Words the statements with which a stopped source or sink goes on. Such a text outlives names, and
+ * would alter a namesake after a rename. So it has a placeholder until it is {@linkplain #shown
+ * shown}, with which no statement runs.
+ */
 public final class WayOn {
+  public static final String ALTER_SOURCE = "ALTER SOURCE <name>";
+  private static final String ALTER_SINK = "ALTER SINK <name>";
+
+  /** The placeholder, or the name that releases up to 0.6.0 have stored in its place. */
+  private static final Pattern SUBJECT =
+      Pattern.compile("(?<=ALTER (?:SOURCE|SINK) )(?:\"[^\"]*+\"|[^\\s\"])++(?= (?:SET|RESUME))");
+
   private WayOn() {}
 
+  /** Returns an error of a source or a sink, whose statements name that as it is called now. */
+  public static String shown(String error, Relation subject) {
+    return SUBJECT
+        .matcher(error)
+        .replaceAll(Matcher.quoteReplacement(subject.qualifiedName().quoted()));
+  }
+
   /** Returns the end of a sentence, in which the statements stand last. */
-  public static String bySetting(String source, String option, String value) {
-    return "run ALTER SOURCE %1$s SET (%2$s = '%3$s'); ALTER SOURCE %1$s RESUME"
-        .formatted(Identifiers.quoted(source), option, value);
+  public static String bySetting(String option, String value) {
+    return "run %1$s SET (%2$s = '%3$s'); %1$s RESUME"
+        .formatted(ALTER_SOURCE, option, value.replace("'", "''"));
   }
 
   /** Returns why a source cannot go on in the topic that now has its name, and what to do. */
-  public static String inOtherTopic(String source) {
+  public static String inOtherTopic() {
     return ("its topic was deleted and created again, or is another cluster's; create a new source, or if it is"
-            + " a mirror with the same offsets, run ALTER SOURCE %s RESUME WITH (mirror = 'same_offsets')")
-        .formatted(Identifiers.quoted(source));
+            + " a mirror with the same offsets, run %s RESUME WITH (mirror = 'same_offsets')")
+        .formatted(ALTER_SOURCE);
   }
 
   /** Returns the clause that ends the report of records which are gone. */
-  public static String pastGap(String source) {
-    return "to go on without them, run ALTER SOURCE %s RESUME WITH (history = 'available')"
-        .formatted(Identifiers.quoted(source));
+  public static String pastGap() {
+    return "to go on without them, run %s RESUME WITH (history = 'available')"
+        .formatted(ALTER_SOURCE);
+  }
+
+  /** Returns the end of a sentence, with which a sink accepts other writers of its topic. */
+  public static String bySharingTopic() {
+    return "run %1$s SET (shared_topic = true); %1$s RESUME".formatted(ALTER_SINK);
   }
 }

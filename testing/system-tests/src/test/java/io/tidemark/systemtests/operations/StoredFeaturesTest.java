@@ -44,7 +44,7 @@ class StoredFeaturesTest {
                 """
                 sql ALTER SINK stock_out SET (brokers = '$BROKERS')
                 sql ALTER SINK stock_out RESUME
-                await SELECT state, error LIKE '%run ALTER SINK "stock_out" ACCEPT STATE%' FROM tidemark.sinks
+                await SELECT state, error LIKE '%run ALTER SINK public.stock_out ACCEPT STATE%' FROM tidemark.sinks
                 = waiting | t
                 sql ALTER SINK stock_out PAUSE
                 """);

@@ -38,10 +38,9 @@ public final class GapRule {
   /**
    * What a source's definition says of gaps.
    *
-   * @param source its name, for the statements that errors advise
    * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
    */
-  public record Options(String source, boolean skipsMissingOffsets) {}
+  public record Options(boolean skipsMissingOffsets) {}
 
   /** What was asked of one partition. */
   public interface Fetch {
@@ -172,7 +171,7 @@ public final class GapRule {
     throw new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "the last record read, at offset %d, has gone and a new leader has come while nobody watched, so the log may have been truncated and have had other events there; %s"
-            .formatted(offset - 1, WayOn.pastGap(options.source)));
+            .formatted(offset - 1, WayOn.pastGap()));
   }
 
   /** Returns the topic's settings as last seen, and has them asked for if that is due. */
@@ -273,7 +272,7 @@ public final class GapRule {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "compaction has removed records after offset %d, and may have removed %s; %s"
-            .formatted(asked.offset(), what, WayOn.pastGap(options.source)));
+            .formatted(asked.offset(), what, WayOn.pastGap()));
   }
 
   private UnreadableLog unserved(Fetch asked, String what) {
@@ -285,7 +284,7 @@ public final class GapRule {
   /** Returns the sentence that ends the report of a gap which compaction may not have made. */
   public String adviceForRedpanda() {
     return "If the broker is Redpanda, which hides an offset for each transaction, "
-        + WayOn.bySetting(options.source, SourceGaps.MISSING_OFFSETS, SourceGaps.SKIP);
+        + WayOn.bySetting(SourceGaps.MISSING_OFFSETS, SourceGaps.SKIP);
   }
 
   /** Asks a broker that is ready. */

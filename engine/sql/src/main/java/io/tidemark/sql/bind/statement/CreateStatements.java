@@ -5,7 +5,6 @@ import static io.tidemark.sql.bind.TextEdit.literal;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -14,6 +13,7 @@ import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.catalog.WrittenOptions;
 import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.sql.bind.CurrentText;
 import io.tidemark.sql.bind.Descriptions;
@@ -65,14 +65,14 @@ record CreateStatements(Catalog catalog) {
                   Identifiers.quoted(table.upstreamSchema()),
                   Identifiers.quoted(table.upstreamName()));
       case Relation.Source source when SlotOptions.areIn(source) ->
-          head + with(SlotOptions.written(source.options()));
+          head + with(WrittenOptions.of(source));
       case Relation.Source source ->
           head
               + elements(
                   source,
                   List.of(),
                   Stream.concat(key(source, source.primaryKey()), watermark(source)))
-              + with(ArchiveOptions.written(Watermark.withoutStoredForm(source.options())));
+              + with(WrittenOptions.of(source));
       case Relation.View view ->
           switch (view.purpose()) {
             case ViewPurpose.Materialized _ ->
