@@ -18,4 +18,4 @@ Refusals come from gateways, one batch of at most 100 at a time, and the rest of
 
 ## Its size
 
-The state is written whole every 512 log entries, so it holds 10,000 events, about a megabyte. With one queue, anybody could push the evidence out by failing to log in, or by creating tables in a loop. So the user with the most events loses the oldest, and each user's failures count apart from their changes. Backups do not hold the log.
+The state is written whole every 512 log entries, so it holds 10,000 events, about a megabyte. With one queue, anybody could push the evidence out by failing to log in, or by creating tables in a loop. So the user with the most events loses the oldest, and each user's failures count apart from their changes. A user could still [push out her own](bugs/N51-user-flushes-audit-log.md), so changes now stay for an hour. Backups do not hold the log.

@@ -25,6 +25,7 @@ final class Fetching implements Execution {
     this.fetch = fetch;
     cursor = session.cursors().get(fetch.cursor());
     var _ = Privileges.check(session, cursor.actor(), cursor.plan());
+    cursor.requireItsRights(session);
   }
 
   /** Runs DECLARE, which is {@code alone} if it is a whole transaction. */

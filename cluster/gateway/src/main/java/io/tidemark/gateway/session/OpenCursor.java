@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.access.Authorizer;
 import com.google.common.math.LongMath;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -34,6 +35,9 @@ public final class OpenCursor implements AutoCloseable {
   private final Actor actor;
   private final Capacity.Account memory;
 
+  /** The rights that its rows go by, if its query asks for them. */
+  private @Nullable Authorizer answeredBy;
+
   /** Each frees something that the query has taken. */
   private final Deque<Runnable> releases = new ArrayDeque<>();
 
@@ -49,6 +53,7 @@ public final class OpenCursor implements AutoCloseable {
     plan = planning.plan();
     statement = (Statement.Declare) plan.statement();
     actor = session.actor();
+    answeredBy = plan.asksForRights() ? session.judge(actor) : null;
     Capacity capacity = session.services().capacity();
     memory = capacity.newAccount();
     Snapshot snapshot = planning.snapshot();
@@ -75,6 +80,16 @@ public final class OpenCursor implements AutoCloseable {
   /** Returns who has declared it, and must keep the right to its rows. */
   public Actor actor() {
     return actor;
+  }
+
+  /** Fails if it might go on showing rows for a right that has been lost. */
+  public void requireItsRights(Session session) {
+    if (answeredBy != null && session.judge(actor).hasLostSince(answeredBy)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: cursor \"%s\" asks for its user's rights, and one has been lost since it was declared"
+              .formatted(statement.cursor()));
+    }
   }
 
   List<Column> columns() {
@@ -157,6 +172,7 @@ public final class OpenCursor implements AutoCloseable {
   private void release() {
     rows = null;
     batch = null;
+    answeredBy = null;
     while (!releases.isEmpty()) {
       releases.pop().run();
     }

@@ -2,6 +2,7 @@ package io.tidemark.plan.access;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
@@ -121,6 +122,31 @@ public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<
    */
   public void requireStill(Needs needs) {
     needs.each(relation -> presentOf(relation) != null).forEach(this::require);
+  }
+
+  /** Returns whether the actor has lost a role, or a privilege on something that still exists. */
+  public boolean hasLostSince(Authorizer earlier) {
+    if (rights.isAdministrator() || now.version() == earlier.now.version()) {
+      return false;
+    }
+    Rights before = earlier.rights;
+    return before.isAdministrator()
+        || !rights.held().roles().containsAll(before.held().roles())
+        || !now.roles().groupsOf(actor.role()).containsAll(earlier.now.roles().groupsOf(actor.role()))
+        || Stream.of(Privilege.values()).anyMatch(privilege -> hasLost(privilege, earlier));
+  }
+
+  private boolean hasLost(Privilege privilege, Authorizer earlier) {
+    Rights before = earlier.rights;
+    for (Relation relation : earlier.now.userRelations()) {
+      Relation present = presentOf(relation);
+      if (present != null && before.has(privilege, relation) && !rights.has(privilege, present)) {
+        return true;
+      }
+    }
+    return (before.hasOnDatabase(privilege) && !rights.hasOnDatabase(privilege))
+        || now.access().schemas().keySet().stream()
+            .anyMatch(name -> before.hasOnSchema(privilege, name) && !rights.hasOnSchema(privilege, name));
   }
 
   /** Fails unless the actor may COPY from or to a URL. */

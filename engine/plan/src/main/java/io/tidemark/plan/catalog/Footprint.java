@@ -30,6 +30,7 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
     Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
     found.noteOwnOf(before, after);
     found.noteOwnOf(after, before);
+    found.noteUsers(before, after);
     for (Relation relation : after.userRelations()) {
       if (before.find(relation.id()).isEmpty()) {
         relation.dependencies().forEach(input -> found.used.add(new Subject.OfRelation(input)));
@@ -61,6 +62,10 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
         }
       }
       case AccessChange.ChangeOwner _, AccessChange.CreateSchema _ -> found.noteRoles(step.ddl());
+      case AccessChange.AlterSchema alter -> {
+        found.noteRoles(alter);
+        found.changed.add(ofSchema(alter.name()));
+      }
       case AccessChange.CommentOnSchema comment -> found.used.add(ofSchema(comment.name()));
       case AccessChange.Comment _ -> {
         // It needs only its target.
@@ -118,6 +123,27 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
     ddl.userNames().forEach(name -> used.add(new Subject.OfUser(name)));
   }
 
+  /**
+   * Notes the users that come, go or join a role. All else merges in any order, so nobody can hold
+   * off the loss of a role or a login by committing all the time.
+   */
+  private void noteUsers(Catalog before, Catalog after) {
+    if (before.users().equals(after.users())) {
+      return;
+    }
+    Stream.concat(before.users().stream(), after.users().stream())
+        .map(User::name)
+        .filter(name -> {
+          User earlier = before.roles().find(name);
+          User later = after.roles().find(name);
+          return earlier == null
+              || later == null
+              || earlier.id() != later.id()
+              || !earlier.memberOf().containsAll(later.memberOf());
+        })
+        .forEach(name -> changed.add(new Subject.OfUser(name)));
+  }
+
   /** No relation has an empty name. */
   private static Subject ofSchema(String name) {
     return new Subject.OfName(new QualifiedName(name, ""));
@@ -129,7 +155,7 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
     // suspensions and earlier versions follow the relations and users, and merge in any order.
     if (catalog
         instanceof
-        Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _, var access)) {
+        Catalog(_, _, var relations, _, _, _, _, _, _, _, _, var backups, _, var access)) {
       for (Relation relation : relations) {
         if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
           changed.add(new Subject.OfRelation(relation.id()));
@@ -144,12 +170,6 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
       access.schemas().keySet().stream()
           .filter(name -> !other.access().schemas().containsKey(name))
           .forEach(name -> changed.add(ofSchema(name)));
-      if (!users.equals(other.users())) {
-        Set<User> others = Set.copyOf(other.users());
-        users.stream()
-            .filter(user -> !others.contains(user))
-            .forEach(user -> changed.add(new Subject.OfUser(user.name())));
-      }
       if (!backups.equals(other.backups())) {
         changed.add(BACKUPS);
       }

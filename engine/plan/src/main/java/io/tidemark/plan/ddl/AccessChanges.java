@@ -40,19 +40,20 @@ final class AccessChanges {
         catalog.access().commenting(relation.id(), comment.column(), comment.text()));
   }
 
-  /** Pauses the sinks that would go on sending what their owners may no longer read. */
-  private static Catalog withoutForbiddenSinks(Catalog catalog) {
+  /**
+   * Pauses the sinks that would go on sending what their owners may no longer read. A version that
+   * is being built has no grants yet, and is judged when it is published.
+   */
+  static Catalog withoutForbiddenSinks(Catalog catalog) {
     Catalog after = catalog;
     for (Relation.View view : catalog.views().toList()) {
       if (view.purpose() instanceof ViewPurpose.Sending sending) {
         // A version that is being built will take over the published one's backlog.
         Optional<Relation> forbidden =
-            Stream.concat(
-                    catalog.find(view.qualifiedName()).filter(Relation::isSink).stream(),
-                    Stream.of(view))
-                .distinct()
-                .filter(version -> !Authorizer.maySend(version, catalog))
-                .findFirst();
+            catalog
+                .find(view.qualifiedName())
+                .filter(published -> published.isSink() && !published.building())
+                .filter(published -> !Authorizer.maySend(published, catalog));
         if (forbidden.isPresent()) {
           after = after.updating(view.withPurpose(sending.forbidding(forbidden.get().id())));
         }

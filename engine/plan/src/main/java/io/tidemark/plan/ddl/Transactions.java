@@ -196,14 +196,19 @@ public final class Transactions {
    */
   public static Catalog commit(Catalog catalog, Build build) {
     if (build.transaction() == null) {
-      return catalog.publishing(build);
+      return withAllowedSinks(catalog.publishing(build));
     }
     Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of()));
     List<Relation> unbuilt = unbuilt(catalog, build, done);
     if (!unbuilt.isEmpty()) {
       throw Targets.changedMeanwhile(unbuilt.getFirst());
     }
-    return takingOver(catalog, build, done);
+    return withAllowedSinks(takingOver(catalog, build, done));
+  }
+
+  /** A new version of a view may read what the owner of a sink above it may not. */
+  private static Catalog withAllowedSinks(Catalog published) {
+    return AccessChanges.withoutForbiddenSinks(published).asVersion(published.version());
   }
 
   /** Returns the catalog in which a build has taken effect, if it is there and can. */
@@ -230,7 +235,7 @@ public final class Transactions {
                   .flatMap(relation -> done.withDependents(relation.id()).stream())
                   .map(Relation::id)
                   .toList();
-          return takingOver(catalog, build, done.removing(doomed));
+          return withAllowedSinks(takingOver(catalog, build, done.removing(doomed)));
         });
   }
 

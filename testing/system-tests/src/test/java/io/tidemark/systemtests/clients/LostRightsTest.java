@@ -168,6 +168,20 @@ class LostRightsTest {
   }
 
   @Test
+  void aCursorOverAViewThatAsksForRightsEndsWithThem() throws SQLException {
+    run(admin, "INSERT INTO pay VALUES ('secret'); GRANT hr TO ann; GRANT SELECT ON pay TO ann");
+    for (String view : List.of("by_role", "by_table")) {
+      run(ann, "DECLARE %s CURSOR WITH HOLD FOR TABLE %1$s".formatted(view));
+    }
+    run(admin, "GRANT INSERT ON pay TO ann, hr");
+    assertThat(outcome("FETCH by_role")).isEqualTo("[secret]");
+    run(admin, "REVOKE SELECT ON pay FROM ann");
+    assertThat(outcome("FETCH by_table")).isEqualTo(DENIED);
+    run(admin, "GRANT SELECT ON pay TO ann; REVOKE hr FROM ann");
+    assertThat(outcome("FETCH by_role")).isEqualTo(DENIED);
+  }
+
+  @Test
   void aViewsOldTextDoesNotGetTheRightsOfItsNewOwner() throws SQLException {
     run(ann, "CREATE VIEW report AS SELECT note FROM pay");
     String pin = run(ann, "SELECT pin_epoch()").getFirst();

@@ -96,6 +96,33 @@ class OthersSourcesTest {
     run("ann", "DROP VIEW sold CASCADE");
   }
 
+  @Test
+  void aSinkIsPausedIfAReplacementGivesItRowsThatItsOwnerMayNotRead() throws Exception {
+    rig.kafka.createTopic("leaks", 1);
+    rig.run(
+        """
+        CREATE ROLE cy; CREATE TABLE vault (n int PRIMARY KEY); GRANT SELECT ON vault TO ann, cy;
+        CREATE MATERIALIZED VIEW copied AS TABLE vault; ALTER MATERIALIZED VIEW copied OWNER TO cy;
+        GRANT SELECT ON copied TO ann; GRANT pg_create_sink TO bob\
+        """);
+    rig.run("REVOKE SELECT ON vault FROM cy");
+    run(
+        "ann",
+        "CREATE TABLE open (n int PRIMARY KEY); CREATE MATERIALIZED VIEW shown AS TABLE open; GRANT SELECT ON shown TO bob");
+    run(
+        "bob",
+        "CREATE SINK out FROM ann.shown WITH (connector = 'kafka', brokers = '%s', topic = 'leaks', format = 'json', envelope = 'upsert', key = 'n')"
+            .formatted(rig.kafka.address()));
+    run("ann", "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT n FROM open WHERE n > 0");
+    rig.await("SELECT state FROM tidemark.sinks", "running");
+    run("ann", "CREATE OR REPLACE MATERIALIZED VIEW shown AS TABLE copied");
+
+    rig.await("SELECT state FROM tidemark.sinks", "paused");
+    assertThatThrownBy(() -> run("bob", "ALTER SINK out RESUME"))
+        .hasMessageContaining("permission denied");
+    run("bob", "DROP SINK out");
+  }
+
   private static void run(String user, String sql) throws SQLException {
     try (Connection connection =
             DriverManager.getConnection(
