@@ -83,8 +83,28 @@ final class DefinitionChanges {
   CompletableFuture<Void> execute(
       Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
     return apply(ddl, held, false, cancel, NOT_YET_COMMITTED)
+        .exceptionallyCompose(failure -> afterItsBuildHasGone(ddl, failure))
         .thenCompose(_ -> awaitStarts(ddl))
         .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
+  }
+
+  /** A client that goes on at once must not find a build that has failed in its way. */
+  private CompletableFuture<Void> afterItsBuildHasGone(Statement.Ddl ddl, Throwable failure) {
+    if (stateOf(failure) == SqlState.CANNOT_CONNECT_NOW
+        || stateOf(failure) == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        || ddl.parts().stream()
+            .flatMap(part -> part.added().stream())
+            .noneMatch(Relation::needsBuild)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    // A change of nothing is answered with the version of the catalog that lacks the build.
+    return commands
+        .define(
+            new Statement.Steps(0, List.of(), false), null, List.of(), new CompletableFuture<>())
+        .thenCompose(version ->
+            visibility.await(snapshot -> snapshot.catalog().version() >= version, GIVEN_UP))
+        .handle((_, _) -> failure)
+        .thenCompose(CompletableFuture::failedFuture);
   }
 
   CompletableFuture<Void> commit(

@@ -15,7 +15,8 @@ class FootprintTest {
   private static final String TEAMS =
       """
       CREATE ROLE hr; CREATE ROLE sales; CREATE USER ann IN ROLE hr; CREATE USER bob;
-      CREATE SCHEMA AUTHORIZATION ann; CREATE SCHEMA attic; CREATE TABLE t (n int)""";
+      CREATE SCHEMA AUTHORIZATION ann; CREATE SCHEMA attic; CREATE TABLE t (n int)\
+      """;
 
   @ParameterizedTest
   @CsvSource({
@@ -33,7 +34,9 @@ class FootprintTest {
   void onlyWhatCouldUndoItConflicts(String committing, String other, boolean conflicts) {
     Catalog before = after(Catalog.EMPTY, TEAMS);
     Catalog after = after(before, committing);
-    Statement.Step step = Transactions.step(before, bind(before, ParsedStatement.parseAll(committing).getFirst()), after);
+    Statement.Step step =
+        Transactions.step(
+            before, bind(before, ParsedStatement.parseAll(committing).getFirst()), after);
     assertThat(
             Footprint.of(step, before, after)
                 .overlaps(Footprint.between(before, after(before, other))))

@@ -63,6 +63,14 @@ final class SubscriberRights {
     Checked pair = new Checked(catalog.version(), judging.version());
     if (!pair.equals(checkedEpoch)) {
       Authorizer.of(judging, actor).require(plan.needs().byNameIn(catalog));
+      // Its rows go by the answers of their own catalog.
+      if (plan.asksForRights()
+          && Authorizer.of(judging, actor)
+              .hasLostSince(new Authorizer(catalog, actor, Rights.of(catalog, actor.role())))) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: the query asks for its user's rights, and one has been lost since that epoch; subscribe from the present");
+      }
       checkedEpoch = pair;
     }
   }

@@ -1,11 +1,11 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.access.Authorizer;
 import com.google.common.math.LongMath;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.TextMemory;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Cursor;

@@ -2,7 +2,6 @@ package io.tidemark.plan.access;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.stream.Stream;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
@@ -19,6 +18,7 @@ import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,11 @@ public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<
     return new Authorizer(now, actor, rights, provisional);
   }
 
+  /** Returns the same for relations that are taken from the newest catalog. */
+  private Authorizer withOwnIds() {
+    return new Authorizer(now, actor, rights);
+  }
+
   /** Fails if the user has been dropped, or is no longer a member of the role that it has set. */
   public static Authorizer of(Catalog now, Actor actor) {
     Permissions permissions = Permissions.of(now);
@@ -52,8 +57,11 @@ public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<
   }
 
   /** Fails unless the catalog lets the actor make a change. */
-  public void require(Statement.Ddl bound) {
-    Statement.Ddl ddl = ids.equals(UnaryOperator.identity()) ? bound : bound.renumbered(ids);
+  public void require(Statement.Ddl ddl) {
+    if (!ids.equals(UnaryOperator.identity())) {
+      withOwnIds().require(ddl.renumbered(ids));
+      return;
+    }
     new ChangeRules(now, rights).check(ddl);
     if (!ddl.added().isEmpty()) {
       requireInputs(ddl.added().getFirst(), ddl.added());
@@ -132,21 +140,24 @@ public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<
     Rights before = earlier.rights;
     return before.isAdministrator()
         || !rights.held().roles().containsAll(before.held().roles())
-        || !now.roles().groupsOf(actor.role()).containsAll(earlier.now.roles().groupsOf(actor.role()))
+        || !now.roles()
+            .groupsOf(actor.role())
+            .containsAll(earlier.now.roles().groupsOf(actor.role()))
         || Stream.of(Privilege.values()).anyMatch(privilege -> hasLost(privilege, earlier));
   }
 
   private boolean hasLost(Privilege privilege, Authorizer earlier) {
     Rights before = earlier.rights;
     for (Relation relation : earlier.now.userRelations()) {
-      Relation present = presentOf(relation);
+      Relation present = withOwnIds().presentOf(relation);
       if (present != null && before.has(privilege, relation) && !rights.has(privilege, present)) {
         return true;
       }
     }
     return (before.hasOnDatabase(privilege) && !rights.hasOnDatabase(privilege))
         || now.access().schemas().keySet().stream()
-            .anyMatch(name -> before.hasOnSchema(privilege, name) && !rights.hasOnSchema(privilege, name));
+            .anyMatch(name ->
+                before.hasOnSchema(privilege, name) && !rights.hasOnSchema(privilege, name));
   }
 
   /** Fails unless the actor may COPY from or to a URL. */

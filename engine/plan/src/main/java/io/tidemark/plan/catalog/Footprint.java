@@ -3,7 +3,6 @@ package io.tidemark.plan.catalog;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;

@@ -6,7 +6,6 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewPurpose;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Applies the statements about roles, privileges, owners, schemas and comments. */
 final class AccessChanges {

@@ -6,6 +6,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -60,7 +62,12 @@ public final class StepRunner {
     if (after.version() != before.version()) {
       effective.add(
           new Statement.Step(
-              unconditional(ddl), before.nextId(), count, step.gaps(), targets, step.actor()));
+              unconditional(ddl, count),
+              before.nextId(),
+              count,
+              step.gaps(),
+              targets,
+              step.actor()));
     }
     catalog = after;
   }
@@ -92,12 +99,23 @@ public final class StepRunner {
   }
 
   /** Returns a statement that adds the same relations whenever it does not fail. */
-  private static Statement.Ddl unconditional(Statement.Ddl ddl) {
+  private static Statement.Ddl unconditional(Statement.Ddl ddl, int idCount) {
     return switch (ddl) {
       case Statement.Create create ->
           new Statement.Create(create.relation(), false, create.orReplace());
+      // The view has had this query already, so only its options have changed.
+      case Statement.Replace replace when idCount == 0 ->
+          asAlteration((Relation.View) replace.versions().getFirst());
       case Statement.Replace replace -> replace.unconditional();
       default -> ddl;
     };
+  }
+
+  private static Statement.Ddl asAlteration(Relation.View view) {
+    return new Statement.AlterView(
+        view.qualifiedName(),
+        false,
+        ViewPriority.in(view.options()).orElse(null),
+        view.options().get(ViewOptions.SKEW));
   }
 }

@@ -150,6 +150,17 @@ public final class Transactions {
         : after;
   }
 
+  /** What was built goes by its id, so a step that took other ids would give it a wrong name. */
+  private static Catalog runAgain(Catalog catalog, Statement.Step staged) {
+    Catalog after = run(catalog, staged, List.of());
+    if (after.nextId() != staged.firstId() + staged.idCount()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a statement of the transaction would no longer add the same relations; try again");
+    }
+    return after;
+  }
+
   private static void requireTarget(
       Catalog catalog, Statement.Ddl ddl, QualifiedName name, RelationId target) {
     RelationId found = idOf(catalog, name);
@@ -198,7 +209,7 @@ public final class Transactions {
     if (build.transaction() == null) {
       return withAllowedSinks(catalog.publishing(build));
     }
-    Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of()));
+    Catalog done = replay(catalog, build, Transactions::runAgain);
     List<Relation> unbuilt = unbuilt(catalog, build, done);
     if (!unbuilt.isEmpty()) {
       throw Targets.changedMeanwhile(unbuilt.getFirst());
@@ -256,7 +267,7 @@ public final class Transactions {
           default -> step.ddl();
         };
     try {
-      return run(catalog, step.with(ddl).by(null), List.of());
+      return runAgain(catalog, step.with(ddl).by(null));
     } catch (SqlException | InvariantViolation _) {
       return catalog.with(
           step.firstId() + step.idCount(), catalog.userRelations(), catalog.builds());
@@ -271,7 +282,7 @@ public final class Transactions {
             catalog,
             build,
             (before, step) -> {
-              Catalog after = run(before, step, List.of());
+              Catalog after = runAgain(before, step);
               parts.add(Footprint.of(step, before, after));
               return after;
             });

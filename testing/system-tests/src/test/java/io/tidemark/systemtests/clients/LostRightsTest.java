@@ -129,8 +129,13 @@ class LostRightsTest {
     run(
         ann,
         "INSERT INTO mine VALUES (1); CREATE INDEX ON mine (n); ALTER TABLE mine RENAME TO kept");
+    run(
+        ann,
+        "CREATE VIEW plain AS TABLE kept; CREATE OR REPLACE VIEW plain AS SELECT n + 1 AS n FROM kept");
+    run(ann, "CREATE MATERIALIZED VIEW stored AS TABLE plain");
     run(ann, "REVOKE INSERT ON kept FROM ann; COMMIT");
     assertThat(outcome("TABLE kept")).isEqualTo("[1]");
+    assertThat(outcome("TABLE stored")).isEqualTo("[2]");
     assertThat(outcome("TABLE peek")).isEqualTo(DENIED);
   }
 
@@ -165,6 +170,8 @@ class LostRightsTest {
         "REVOKE hr FROM ann; REVOKE SELECT ON pay FROM ann; REVOKE CREATE ON SCHEMA firm FROM ann");
     assertThat(reads).allSatisfy(sql -> assertThat(outcome(sql)).isEqualTo("[]"));
     assertThat(outcome("SHOW CREATE ROLE hr")).isEqualTo(DENIED);
+    run(ann, "SET statement_timeout = '60s'");
+    assertThat(outcome("SUBSCRIBE by_role")).isEqualTo(DENIED);
   }
 
   @Test

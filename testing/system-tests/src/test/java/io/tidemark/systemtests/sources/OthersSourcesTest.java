@@ -59,13 +59,9 @@ class OthersSourcesTest {
 
     String wait = "SELECT wait_for_offset('payments', 0, 0)";
     assertThatThrownBy(() -> run("bob", wait)).hasMessageContaining(CARD);
-    String build = "CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM refunded";
-    for (String sql :
-        List.of(
-            wait,
-            build.formatted("lone"),
-            "BEGIN; " + build.formatted("in_block") + "; COMMIT",
-            build.formatted("implicit") + "; SELECT 1")) {
+    String build = "CREATE MATERIALIZED VIEW mine AS SELECT count(*) FROM refunded";
+    // Each also finds the name free that the one before has failed to take.
+    for (String sql : List.of(wait, build, "BEGIN; " + build + "; COMMIT", build + "; SELECT 1")) {
       assertThatThrownBy(() -> run("ann", sql), sql)
           .hasMessageContaining("only those who may read")
           .hasMessageNotContaining(CARD);
