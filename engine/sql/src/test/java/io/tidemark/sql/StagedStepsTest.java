@@ -2,6 +2,10 @@ package io.tidemark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.plan.ddl.CatalogGuard;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -55,6 +59,16 @@ class StagedStepsTest {
       }
     }
     assertThat(checked).isGreaterThan(1000);
+  }
+
+  @Test
+  void noChangeMayGiveTwoRelationsOneId() {
+    Relation table = start.userRelations().getFirst();
+    Relation twin = table.renamed(table.qualifiedName().sibling("twin"));
+    Catalog spoilt =
+        start.with(start.nextId(), Stream.concat(start.userRelations().stream(), Stream.of(twin)).toList(), List.of());
+    assertThatThrownBy(() -> CatalogGuard.check(start, spoilt)).hasMessageContaining("one id");
+    CatalogGuard.check(spoilt, withOther(spoilt));
   }
 
   /** Returns false if the statements cannot follow each other. */

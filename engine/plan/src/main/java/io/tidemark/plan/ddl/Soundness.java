@@ -1,5 +1,6 @@
 package io.tidemark.plan.ddl;
 
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -30,6 +31,10 @@ final class Soundness {
     if (flaw.isPresent()) {
       throw flaw.get().error();
     }
+    // Release 0.6.0 can have stored such twins, and it must stay possible to drop them.
+    if (sharedIdsIn(after) > sharedIdsIn(before)) {
+      throw new InvariantViolation("a change would give two relations one id");
+    }
     Set<RelationId> gone =
         before.userRelations().stream()
             .map(Relation::id)
@@ -40,6 +45,11 @@ final class Soundness {
         throw Targets.changedMeanwhile(relation);
       }
     }
+  }
+
+  private static long sharedIdsIn(Catalog catalog) {
+    return catalog.userRelations().size()
+        - catalog.userRelations().stream().map(Relation::id).distinct().count();
   }
 
   /** Finds a build that needs a relation which is gone, or which a switch will take away. */
