@@ -137,8 +137,9 @@ final class Compiler {
 
   private static List<Alternative> runFrom(List<Expr> conditions) {
     List<Alternative> run = new ArrayList<>();
+    Map<List<SqlType>, List<SqlType>> comparedAs = new HashMap<>();
     for (Expr condition : conditions) {
-      Alternative next = Alternative.of(condition);
+      Alternative next = Alternative.of(condition, comparedAs);
       if (next == null || !(run.isEmpty() || next.fields().equals(run.getFirst().fields()))) {
         break;
       }

@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -17,14 +18,27 @@ import java.util.List;
 final class ConstantStep extends ProgramStep {
   private static final Batch ONE_ROW = new Batch(new Vector[0], 1);
 
-  private final Program value;
+  private final Expr expression;
+
+  /** A literal or a parameter has none, since a statement may have many thousands. */
+  private final @Nullable Program value;
+
+  private final @Nullable Vector literal;
   private final boolean readsParameters;
   private long binding;
   private int copies;
 
   ConstantStep(Expr expression, boolean readsParameters, ProgramSize size) {
     super(expression.type());
-    this.value = new Program(List.of(expression), false, false, size);
+    this.expression = expression;
+    literal =
+        expression instanceof Expr.Literal(String text, SqlType type)
+            ? TextFormat.parse(type, text)
+            : null;
+    this.value =
+        expression instanceof Expr.Literal || expression instanceof Expr.Parameter
+            ? null
+            : new Program(List.of(expression), false, false, size);
     this.readsParameters = readsParameters;
   }
 
@@ -37,8 +51,7 @@ final class ConstantStep extends ProgramStep {
       result.reset(size);
       copies = 0;
       try {
-        value.bindInner(program.parameters, program.meter);
-        repeat(value.run(ONE_ROW)[0], size);
+        repeat(compute(program), size);
         copies = size;
         binding = program.binding;
       } catch (SqlException error) {
@@ -49,10 +62,20 @@ final class ConstantStep extends ProgramStep {
     result.size = size;
   }
 
+  private Vector compute(Program program) {
+    if (value == null) {
+      return literal == null ? valueOf(expression, program) : literal;
+    }
+    value.bindInner(program.parameters, program.meter);
+    return value.run(ONE_ROW)[0];
+  }
+
   /** Computes a constant for a program without keeping any step. */
   static Vector valueOf(Expr expression, Program outer) {
     if (expression instanceof Expr.Literal(String text, SqlType type)) {
       return TextFormat.parse(type, text);
+    } else if (expression instanceof Expr.Parameter parameter) {
+      return outer.parameters[parameter.index()];
     }
     Program once = new Program(List.of(expression), false, false, new ProgramSize(false));
     once.bindInner(outer.parameters, null);

@@ -1,5 +1,6 @@
 package io.tidemark.expression.program;
 
+import java.util.Map;
 import io.tidemark.expression.function.Library;
 import io.tidemark.expression.function.kernel.Coercions;
 import io.tidemark.plan.Expr;
@@ -39,8 +40,8 @@ final class KeyListStep extends ProgramStep {
 
   /** {@code fields[0] = key[0] AND fields[1] = key[1] AND …}, where the key reads no column. */
   record Alternative(List<Expr> fields, List<Expr> key) {
-    /** Returns null for a condition of another form. */
-    static @Nullable Alternative of(Expr condition) {
+    /** Returns null for a condition of another form. The map remembers how types are compared. */
+    static @Nullable Alternative of(Expr condition, Map<List<SqlType>, List<SqlType>> comparedAs) {
       List<Expr> fields = new ArrayList<>();
       List<Expr> key = new ArrayList<>();
       for (Expr term : condition.operands("and").toList()) {
@@ -49,7 +50,7 @@ final class KeyListStep extends ProgramStep {
         }
         List<SqlType> types = call.arguments().stream().map(Expr::type).toList();
         List<Expr> sides =
-            Coercions.convert(call.arguments(), Library.resolve("=", types).parameters());
+            Coercions.convert(call.arguments(), comparedAs.computeIfAbsent(types, _ -> Library.resolve("=", types).parameters()));
         if (Compiler.isConstant(sides.getFirst())) {
           sides = sides.reversed();
         }
