@@ -40,6 +40,9 @@ public final class PendingDdl {
   /** Coordinators work through the catalog for each, and commit no epoch meanwhile. */
   private static final int MAX_CHANGES_OF_RELATIONS = 2000;
 
+  /** In the same way, they go through all roles for each statement about one. */
+  private static final long MAX_STATEMENTS_TIMES_ROLES = 200_000_000;
+
   private final Catalog committed;
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
@@ -106,6 +109,12 @@ public final class PendingDdl {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most %d statements that create, alter or drop relations"
               .formatted(MAX_CHANGES_OF_RELATIONS));
+    }
+    if ((long) steps.size() * catalog.users().size() > MAX_STATEMENTS_TIMES_ROLES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "beside %d roles, a transaction can have at most %d DDL statements"
+              .formatted(catalog.users().size(), steps.size()));
     }
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
     steps.add(Transactions.step(catalog, ddl, after).by(actor));

@@ -30,6 +30,8 @@ final class BoundedParser extends SqlParser {
     super(new CommonTokenStream(new ListTokenSource(tokens)));
     setInterpreter(
         new Predictor(this, SHARED.updateAndGet(p -> p.isFull() ? new Predictions() : p)));
+    // Room for ten children in each node would be a fifth of a long statement's tree.
+    setTrimParseTree(true);
   }
 
   /** Every cycle of the grammar passes through one of its left-recursive rules, or a join. */
