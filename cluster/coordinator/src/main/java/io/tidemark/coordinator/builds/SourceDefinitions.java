@@ -38,7 +38,7 @@ final class SourceDefinitions {
               + "|start_at|on_error|on_truncate|on_default_value|on_null_array|rejected_offsets"
               + "|unknown_schema|message|decimal_handling_mode"
               // These only let a source go on where it would otherwise stop.
-              + "|key_order|missing_offsets|on_flattened"
+              + "|key_order|missing_offsets|missing_fields|on_flattened"
               // This says which types the columns had.
               + "|former_lengths");
 

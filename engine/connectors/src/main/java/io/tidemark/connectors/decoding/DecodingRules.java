@@ -50,7 +50,8 @@ public record DecodingRules(
     Set<String> apartFromKeys,
     Set<String> readAnew,
     boolean schemasTellRows,
-    boolean opensNamesakes)
+    boolean opensNamesakes,
+    MissingFields missingFields)
     implements DecodingRulesBuilder.With {
   public static final String ON_DEFAULT = "on_default_value";
   public static final String ON_NULL_ARRAY = "on_null_array";
@@ -75,7 +76,8 @@ public record DecodingRules(
         Set.of(),
         Set.of(),
         false,
-        true);
+        true,
+        MissingFields.NONE);
   }
 
   public static DecodingRules of(
@@ -111,7 +113,8 @@ public record DecodingRules(
             .map(Column::name)
             .collect(Collectors.toSet()),
         options.text("format").equals("protobuf"),
-        version.opensNamesakes());
+        version.opensNamesakes(),
+        MissingFields.of(options, source));
   }
 
   /**

@@ -234,9 +234,9 @@ public final class ChangeEvents {
     return keys.addFromRow(before, typed);
   }
 
-  /** Adds the key of the old row, or of the new one if there is no old one. */
-  public @Nullable String addKeyOfChangedRow(KeyDecoder keys) {
-    return keys.addFromRow(hasBefore() ? before : after, typed);
+  /** Does the same for the new row. */
+  public @Nullable String addKeyAfter(KeyDecoder keys) {
+    return keys.addFromRow(after, typed);
   }
 
   private JsonValue plain(JsonValue row) throws UnreadableEvent {

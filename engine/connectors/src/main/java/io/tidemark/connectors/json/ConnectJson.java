@@ -35,8 +35,8 @@ import tools.jackson.databind.JsonNode;
  * <p>A result lasts until the next call.
  */
 final class ConnectJson {
-  private static final int MAX_SCHEMAS = 8;
-  private static final int MAX_SCHEMA_BYTES = 1 << 20;
+  static final int MAX_SCHEMAS = 8;
+  static final int MAX_SCHEMA_BYTES = 1 << 20;
   private static final int MAX_VARINT_BYTES = 10;
   private static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
@@ -211,15 +211,20 @@ final class ConnectJson {
     return known.getFirst();
   }
 
-  private ArrayFields arraysOf(JsonNode event) {
+  /** Returns the part of an event's schema that describes the new row. */
+  static JsonNode rowOf(JsonNode event, DecodingRules rules) {
     JsonNode row = event;
     for (JsonNode part : event.path("fields")) {
       if (rules.debezium() && part.path("field").asString("").equals("after")) {
         row = part;
       }
     }
+    return row;
+  }
+
+  private ArrayFields arraysOf(JsonNode event) {
     ArrayFields arrays = new ArrayFields();
-    for (JsonNode field : row.path("fields")) {
+    for (JsonNode field : rowOf(event, rules).path("fields")) {
       if (field.has("items")) {
         JsonNode items = field.path("items");
         arrays.add(

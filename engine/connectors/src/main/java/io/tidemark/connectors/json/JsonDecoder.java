@@ -1,5 +1,7 @@
 package io.tidemark.connectors.json;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.decoding.JsonStrings;
 import io.tidemark.connectors.json.JsonValue.Envelope;
@@ -69,6 +71,7 @@ public final class JsonDecoder {
   private boolean wasCounted;
 
   private final WrappedRows wrapped;
+  private final ConnectFields connectFields;
   private int rows;
 
   /** Whether {@link #texts} are known to be UTF-8 with no NUL. */
@@ -110,6 +113,7 @@ public final class JsonDecoder {
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
     wrapped = new WrappedRows(columns, values.rules(), names, !primaryKey.isEmpty());
+    connectFields = new ConnectFields(columns, wanted, names, values.rules());
     gaps = new UpsertGaps(names, columns.size(), primaryKey);
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
@@ -154,10 +158,16 @@ public final class JsonDecoder {
   /** Returns why the source must stop before an event, or else null. */
   public @Nullable String reasonToStop(byte[] bytes, int from, int end) {
     String reason = wrapped.reasonToStop(bytes, from, end);
+    reason = reason != null ? reason : whyFieldsHaveGone(bytes, from, end);
     int start = RegistryHeader.skip(bytes, from, end);
     return reason == null || scan(bytes, start, end) != null || wrapperIn(bytes, start, end) == null
         ? null
         : reason;
+  }
+
+  /** See {@link ConnectFields}. */
+  public @Nullable String whyFieldsHaveGone(byte[] bytes, int from, int end) {
+    return connectFields.reasonToStop(bytes, from, end);
   }
 
   /** Returns the members of the object that was scanned last, if it only wraps the row. */
@@ -265,16 +275,14 @@ public final class JsonDecoder {
     return gaps.leftOut();
   }
 
-  /**
-   * Puts the key of an upsert that is marked as a delete in the place of the last key. Returns
-   * null, or why it cannot be read.
-   */
+  /** Returns whether the upsert is a delete that Debezium has flattened. */
+  public boolean isMarkedAsDelete() {
+    return markedDelete != null;
+  }
+
+  /** Adds the key that such a delete names. Returns null, or why it cannot be read. */
   public @Nullable String addKeyOfDelete(KeyDecoder keys) {
-    if (markedDelete == null) {
-      return null;
-    }
-    keys.keepFirst(rows);
-    return keys.addFromRow(markedDelete, true);
+    return keys.addFromRow(requireNonNull(markedDelete), true);
   }
 
   /** Finds the fields of an object and returns null, or returns why the bytes are no object. */

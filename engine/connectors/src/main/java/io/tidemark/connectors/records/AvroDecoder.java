@@ -9,6 +9,7 @@ import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.SqlType;
+import java.util.Map;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
       SchemaDoubts doubts = text.doubtsAbout(schema.root());
       if (schema.reasonToStop() != null) {
         return schema.reasonToStop();
+      }
+      Map<String, String> losses = schemas.lossesIn(value);
+      String loss = losses.isEmpty() ? null : losses.get(schema.typeOf(record.bytes, value));
+      if (loss != null) {
+        return loss;
       }
       // Avro writes a truncate's operation as its doubled length and a letter.
       boolean mayStop =

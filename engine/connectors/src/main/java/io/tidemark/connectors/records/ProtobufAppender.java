@@ -69,13 +69,26 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   /** A later schema can put a field in doubt. */
   @Override
   public @Nullable String reasonToStopReplay(RawRecord record) {
-    return reasonToStop(record);
+    return reasonToStop(record, false);
   }
 
   @Override
   public @Nullable String reasonToStop(RawRecord record) {
+    return reasonToStop(record, true);
+  }
+
+  private @Nullable String reasonToStop(RawRecord record, boolean isLive) {
+    if (isLikeLast(record)) {
+      return null;
+    }
     try {
-      return isLikeLast(record) ? null : judge.reasonToStop(messageOf(record));
+      Message message = messageOf(record);
+      String doubt = judge.reasonToStop(message);
+      return doubt != null || !isLive
+          ? doubt
+          : schemas
+              .lossesIn(requireNonNull(RewritingDecoder.valueOf(record)))
+              .get(message.typeName());
     } catch (UnreadableRecord _) {
       // It is rejected when it is added.
       return null;
@@ -199,7 +212,9 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
       throw new UnreadableRecord("the record has no value");
     }
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
-    if (value.restOfHeader == null && judge.passesAllLike(message)) {
+    if (value.restOfHeader == null
+        && judge.passesAllLike(message)
+        && !schemas.lossesIn(value).containsKey(message.typeName())) {
       lastHolds = schemas.holding(value);
       notingLast = schemas.noting(value, message.typeName());
       last = message;

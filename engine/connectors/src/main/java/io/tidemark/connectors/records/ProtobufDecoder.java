@@ -1,5 +1,7 @@
 package io.tidemark.connectors.records;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.protobuf.Message;
 import io.tidemark.connectors.protobuf.MessageJudge;
@@ -44,12 +46,19 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
   @Override
   public @Nullable String reasonToStopReplay(RawRecord record) {
-    return judge.isOfEvents() ? reasonToStop(record) : null;
+    return judge.isOfEvents() ? doubtAbout(record, messageOf(record)) : null;
   }
 
   @Override
   public @Nullable String reasonToStop(RawRecord record) {
     Message message = messageOf(record);
+    String doubt = doubtAbout(record, message);
+    return doubt != null || message == null
+        ? doubt
+        : schemas.lossesIn(requireNonNull(valueOf(record))).get(message.typeName());
+  }
+
+  private @Nullable String doubtAbout(RawRecord record, @Nullable Message message) {
     String reason = message == null ? null : judge.reasonToStop(message);
     if (message == null
         || reason != null

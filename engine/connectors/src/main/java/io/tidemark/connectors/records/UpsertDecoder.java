@@ -87,7 +87,10 @@ final class UpsertDecoder implements RecordDecoder {
       return null;
     }
     if (changes != null) {
-      return changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+      String reason = changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+      return reason != null
+          ? reason
+          : values.whyFieldsHaveGone(record.bytes, record.valueStart, end);
     }
     String reason =
         mayBeFlattened(record)
@@ -167,11 +170,45 @@ final class UpsertDecoder implements RecordDecoder {
     values.beginUpsert(isVerbatim);
   }
 
-  /** The key's row is outdated by the record, so the key is told of it. */
+  /** The record may have outdated each row that its key or its value names, so all are told. */
   private void addKeyAlone(int partition, RawRecord record) {
-    int row = positions[Upserts.OFFSET].size;
-    if (!isKey(RecordColumns.addKey(record, keys), row) && !isKey(addKeyOfValue(record), row)) {
+    int first = positions[Upserts.OFFSET].size;
+    boolean hasKey = tell(RecordColumns.addKey(record, keys), first, partition, record);
+    if (record.valueLength < 0) {
       return;
+    } else if (changes == null) {
+      var _ =
+          tell(
+              keys.addFromEvent(record.bytes, record.valueStart, record.valueLength),
+              first,
+              partition,
+              record);
+      return;
+    }
+    try {
+      boolean deletes =
+          changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      if (changes.hasBefore() && (deletes || !hasKey)) {
+        var _ = tell(changes.addKeyBefore(keys), first, partition, record);
+      }
+      if (!deletes) {
+        var _ = tell(changes.addKeyAfter(keys), first, partition, record);
+      }
+    } catch (UnreadableEvent _) {
+      // Such a value names no row.
+    }
+  }
+
+  /**
+   * Makes an unread event of the key that was just added, unless that is not whole, or one of the
+   * record's events since the first has it. Returns whether it did.
+   */
+  private boolean tell(@Nullable String problem, int first, int partition, RawRecord record) {
+    int row = positions[Upserts.OFFSET].size;
+    if (!isWhole(problem, row)
+        || IntStream.range(first, row).anyMatch(told -> differingKey(told, row) < 0)) {
+      keys.keepFirst(row);
+      return false;
     }
     values.addNulls();
     for (int position = 0; position < keyColumns.length; position++) {
@@ -180,32 +217,23 @@ final class UpsertDecoder implements RecordDecoder {
       inValue.setFrom(row, keys.column(position), row);
     }
     addPosition(partition, record, false, true);
+    return true;
   }
 
-  /** Returns whether a whole key has been added, and otherwise takes back what has. */
-  private boolean isKey(@Nullable String problem, int row) {
-    boolean isWhole =
-        problem == null
-            && IntStream.range(0, keyColumns.length).noneMatch(key -> keys.column(key).isNull(row));
-    if (!isWhole) {
-      keys.keepFirst(row);
-    }
-    return isWhole;
+  private boolean isWhole(@Nullable String problem, int row) {
+    return problem == null
+        && IntStream.range(0, keyColumns.length).noneMatch(key -> keys.column(key).isNull(row));
   }
 
-  /** Adds the key that a record's value names, or returns why it cannot. */
-  private @Nullable String addKeyOfValue(RawRecord record) {
-    if (record.valueLength < 0) {
-      return "the record is empty";
-    } else if (changes == null) {
-      return keys.addFromEvent(record.bytes, record.valueStart, record.valueLength);
+  /** Returns the first position at which two whole keys differ, or a negative number. */
+  private int differingKey(int row, int other) {
+    for (int position = 0; position < keyColumns.length; position++) {
+      Vector column = keys.column(position);
+      if (RowOrder.compareValues(column, row, column, other) != 0) {
+        return position;
+      }
     }
-    try {
-      var _ = changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
-      return changes.addKeyOfChangedRow(keys);
-    } catch (UnreadableEvent e) {
-      return e.reason();
-    }
+    return -1;
   }
 
   /** Adds the record and returns null, or returns why it cannot be read. */
@@ -226,6 +254,8 @@ final class UpsertDecoder implements RecordDecoder {
       }
       if (!deletes && record.keyLength < 0) {
         checkKeyIsKept(row);
+      } else if (deletes && record.keyLength >= 0 && record.valueLength >= 0) {
+        checkDeletesItsKey(row);
       }
       addPosition(partition, record, deletes, false);
       if (keys.addFormerReading(record.bytes, record.keyStart, record.keyLength)) {
@@ -339,7 +369,10 @@ final class UpsertDecoder implements RecordDecoder {
         check(problem);
         return false;
       }
-      check(record.keyLength < 0 ? values.addKeyOfDelete(keys) : null);
+      if (record.keyLength < 0 && values.isMarkedAsDelete()) {
+        keys.keepFirst(row);
+        check(values.addKeyOfDelete(keys));
+      }
     } else if (record.valueLength >= 0 && changes != null) {
       if (!changes.open(record.bytes, record.valueStart, end)) {
         check(changes.addAfter(values, contextOf(record), record.wasCounted));
@@ -351,6 +384,21 @@ final class UpsertDecoder implements RecordDecoder {
     }
     values.addNulls();
     return true;
+  }
+
+  /** A delete that names another old row than its key would leave that one in place. */
+  private void checkDeletesItsKey(int row) throws UnreadableEvent {
+    if (changes == null ? values.isMarkedAsDelete() : changes.hasBefore()) {
+      String problem = changes == null ? values.addKeyOfDelete(keys) : changes.addKeyBefore(keys);
+      int position = isWhole(problem, row + 1) ? differingKey(row, row + 1) : -1;
+      keys.keepFirst(row + 1);
+      check(position < 0 ? null : differsIn(position));
+    }
+  }
+
+  private String differsIn(int position) {
+    return "the record's key and its value differ in \"%s\""
+        .formatted(columns.get(keyColumns[position]).name());
   }
 
   /** Debezium sends a change of the key as one update only if the records have no key. */
@@ -389,9 +437,7 @@ final class UpsertDecoder implements RecordDecoder {
       inValue.nulls[row] = false;
       inValue.setFrom(row, inKey, row);
     }
-    return RowOrder.compareValues(inKey, row, inValue, row) == 0
-        ? null
-        : "the record's key and its value differ in \"" + name + "\"";
+    return RowOrder.compareValues(inKey, row, inValue, row) == 0 ? null : differsIn(position);
   }
 
   @Override

@@ -146,12 +146,7 @@ final class FilledColumns<S> {
     }
 
     Map<String, List<FieldHistory>> rowsOf(List<String> texts, boolean withParts) {
-      try {
-        return language.rowsOf(subject.parse(texts), withParts);
-      } catch (RuntimeException | StackOverflowError _) {
-        // The records of such a schema are rejected.
-        return Map.of();
-      }
+      return language.rowsOf(subject, texts, withParts);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.decoding.MissingFields;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.Column;
@@ -27,6 +28,7 @@ public final class LateRenames {
   private final FieldMatcher matcher;
   private final ColumnAliases known;
   private final Predicate<String> isGuarded;
+  private final MissingFields missing;
 
   /**
    * Takes the columns that fields fill.
@@ -38,6 +40,7 @@ public final class LateRenames {
     this.columns = columns;
     this.known = known;
     this.isGuarded = isGuarded;
+    missing = rules.missingFields();
     keyColumns = rules.keyColumns();
     matcher = new FieldMatcher(columns, rules);
   }
@@ -184,6 +187,43 @@ public final class LateRenames {
                 same.getFirst().field(),
                 wayOnWith(same),
                 wayOnWith(open.keySet().stream().map(each -> new Alias(each, each)).toList())));
+  }
+
+  /** Returns those of some columns that a row lacks, unless an option says that it may. */
+  List<String> unexcusedIn(List<FieldHistory> fields, Set<String> wanted) {
+    return unfilledBy(fields)
+        .filter(
+            column -> wanted.contains(column) && !missing.accepts(column) && !known.settle(column))
+        .toList();
+  }
+
+  /**
+   * Says which of some columns a row lacks, although the same row of an earlier schema fills them.
+   */
+  Optional<String> lossSince(
+      List<FieldHistory> earlier, List<FieldHistory> fields, Set<String> wanted) {
+    Set<String> before = unfilledBy(earlier).collect(Collectors.toSet());
+    List<String> gone =
+        unexcusedIn(fields, wanted).stream().filter(column -> !before.contains(column)).toList();
+    if (gone.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<String> old = earlier.stream().flatMap(FieldHistory::allNames).collect(Collectors.toSet());
+    String ifRenamed =
+        fields.stream()
+            .filter(
+                field -> !old.contains(field.name()) && columnsOf(field, known).findAny().isEmpty())
+            .findFirst()
+            .map(field ->
+                "If \"%s\" has become \"%s\", %s. "
+                    .formatted(
+                        gone.getFirst(),
+                        field.name(),
+                        wayOnWith(List.of(new Alias(gone.getFirst(), field.name())))))
+            .orElse("");
+    return Optional.of(
+        "lacks \"%s\", which an earlier schema has. %sTo go on with NULL for what is lacking, %s"
+            .formatted(String.join("\", \"", gone), ifRenamed, missing.wayOnWithout(gone)));
   }
 
   /** Looks for a former name of a column's field, under which the stored rows were not read. */

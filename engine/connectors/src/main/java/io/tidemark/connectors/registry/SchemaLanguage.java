@@ -12,6 +12,18 @@ public interface SchemaLanguage<S> {
   /** Returns the fields of each type that a schema's rows may have, by its full name. */
   Map<String, List<FieldHistory>> rowsOf(S schema, boolean withParts);
 
+  /**
+   * Does the same for a schema's texts. One that is wrong has none, since its records are rejected.
+   */
+  default Map<String, List<FieldHistory>> rowsOf(
+      Subject<S> subject, List<String> texts, boolean withParts) {
+    try {
+      return rowsOf(subject.parse(texts), withParts);
+    } catch (RuntimeException | StackOverflowError _) {
+      return Map.of();
+    }
+  }
+
   /** Reads the versions of a subject. It leaves out those that are wrong. */
   Subject<S> subject(Versions versions, boolean ofKey);
 

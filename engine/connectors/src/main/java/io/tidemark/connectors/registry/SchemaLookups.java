@@ -5,6 +5,7 @@ import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,7 @@ public final class SchemaLookups<S> {
    *
    * @param openColumns those that only a rename which is not known could fill. The schema's records
    *     then need a recent answer. Others go on while the registry is down.
+   * @param lossByRow why the source must stop before a value of some of its types
    * @param unfilledByRow for each type of which a value has been read
    * @param leftUnfilled whether any of those lacks a column, which a new alias could fill
    */
@@ -135,10 +137,12 @@ public final class SchemaLookups<S> {
       SubjectWatch<S> watch,
       SubjectWatch.Heard<S> heard,
       List<String> openColumns,
+      Map<String, String> lossByRow,
       Map<String, List<UnfilledColumn>> unfilledByRow,
       AtomicBoolean leftUnfilled) {
     Lease<S> confirmedBy(SubjectWatch.Heard<S> later) {
-      return new Lease<>(schema, texts, watch, later, openColumns, unfilledByRow, leftUnfilled);
+      return new Lease<>(
+          schema, texts, watch, later, openColumns, lossByRow, unfilledByRow, leftUnfilled);
     }
 
     boolean isCurrent() {
@@ -170,13 +174,40 @@ public final class SchemaLookups<S> {
       List<String> open = renames.openColumns(heard.subject().namesBeside(schema), id.ofKey());
       return new Answer<>(
           new Lease<>(
-              schema, texts, watch, heard, open, new ConcurrentHashMap<>(), new AtomicBoolean()),
+              schema,
+              texts,
+              watch,
+              heard,
+              open,
+              id.ofKey() ? Map.of() : lossesIn(schema, texts, heard),
+              new ConcurrentHashMap<>(),
+              new AtomicBoolean()),
           null);
     } catch (RuntimeException e) {
       return new Answer<>(null, isNot + ": " + e.getMessage());
     } catch (StackOverflowError _) {
       return new Answer<>(null, "is nested too deeply");
     }
+  }
+
+  /** Finds the types that have lost the field of a wanted column since an earlier version. */
+  private Map<String, String> lossesIn(
+      S schema, SchemaSearch.Texts texts, SubjectWatch.Heard<S> heard) {
+    Map<String, List<FieldHistory>> lacking = new HashMap<>(language.rowsOf(schema, true));
+    lacking.values().removeIf(fields -> renames.unexcusedIn(fields, unfilled.wanted).isEmpty());
+    Map<String, String> losses = new HashMap<>();
+    for (List<String> version :
+        lacking.isEmpty() ? List.<List<String>>of() : heard.before(texts.inOrder())) {
+      Map<String, List<FieldHistory>> earlier = language.rowsOf(heard.subject(), version, true);
+      lacking.forEach((row, fields) -> {
+        if (earlier.containsKey(row)) {
+          renames
+              .lossSince(earlier.get(row), fields, unfilled.wanted)
+              .ifPresent(loss -> losses.putIfAbsent(row, loss));
+        }
+      });
+    }
+    return losses;
   }
 
   private final class Entry {

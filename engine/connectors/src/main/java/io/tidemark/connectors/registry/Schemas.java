@@ -88,6 +88,15 @@ public final class Schemas<S> {
     }
   }
 
+  /**
+   * Returns why a source must stop before a value of some of a settled schema's types, by their
+   * names. Mostly there are none.
+   */
+  public Map<String, String> lossesIn(Framed value) {
+    SchemaLookups.Lease<S> lease = schemas.get(value.id);
+    return lease == null ? Map.of() : lease.lossByRow();
+  }
+
   /** Returns the schema of bytes that are settled. */
   public S of(Framed part) throws UnreadableRecord {
     SchemaId id = part.id;

@@ -23,6 +23,13 @@ final class SubjectWatch<S> {
       long nanos,
       @Nullable String trouble,
       @Nullable Versions versions) {
+    /** Returns the versions that came before a schema, the newest first. */
+    List<List<String>> before(List<String> texts) {
+      List<List<String>> all = versions == null ? List.of() : versions.texts();
+      int own = all.stream().map(List::getLast).toList().indexOf(texts.getLast());
+      return all.subList(0, Math.max(0, own)).reversed();
+    }
+
     /** Returns whether the registry has said that a schema is none of the subject's. */
     boolean lacks(List<String> texts) {
       return versions != null

@@ -73,7 +73,7 @@ final class DefinitionBinder {
           "brokers|host|port|user|password|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
-              + "|key_order|missing_offsets|json_strings|former_json_strings|on_flattened|archive(_.*)?"
+              + "|key_order|missing_(offsets|fields)|json_strings|former_json_strings|on_flattened|archive(_.*)?"
               + "|endpoint|region|access_key_id|secret_access_key|session_token|(skip|expired|distinct)_files");
 
   private DefinitionBinder() {}
