@@ -1,6 +1,7 @@
 package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.membership.NodeRegistry;
+import io.tidemark.coordinator.pacing.SourceStates;
 import io.tidemark.coordinator.placement.LeavingNodes;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
@@ -104,7 +105,9 @@ final class ClusterReporter {
             .toList(),
         leader.decisions(),
         pins(state.history()),
-        leader.meter().report(announcer.servedCatalog()),
+        leader
+            .meter()
+            .report(announcer.servedCatalog(), new SourceStates(state, leader.watch(), workers)),
         leader.sinks().report(),
         leader.backups().report(),
         leader.archives.report());

@@ -35,6 +35,7 @@ import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Compaction;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -412,6 +413,11 @@ public final class Coordinator {
         if (leader != null) {
           leader.want(epoch + 1);
           step();
+        }
+      }
+      case ToCoordinator.LookForFiles(RelationId source) -> {
+        if (leader != null) {
+          leader.watch().askForLook(source);
         }
       }
       case ToCoordinator.Submit request -> requests().submit(from, request, state, leader);

@@ -154,11 +154,14 @@ final class IncidentRecorder {
     Map<String, Finding> stale = new TreeMap<>();
     long worst = 0;
     for (Map.Entry<RelationId, SourceProgress> entry : latest.sources().entrySet()) {
-      long current = Math.max(entry.getValue().currentMillis(), entry.getValue().beganMillis());
-      if (current > 0
-          && catalog.find(entry.getKey()).orElse(null) instanceof Relation.Source source
+      if (catalog.find(entry.getKey()).orElse(null) instanceof Relation.Source source
           && !source.building()
           && catalog.hasPublishedReader(source.id())) {
+        long current =
+            Math.max(entry.getValue().punctualMillis(source), entry.getValue().beganMillis());
+        if (current <= 0) {
+          continue;
+        }
         long staleness = latest.wallMillis() - current + (gap.hasEnded() ? 0 : gap.millis());
         worst = Math.max(worst, staleness);
         if (staleness > STALE_MILLIS) {

@@ -77,6 +77,7 @@ public record ClusterReport(
    *
    * @param partOf the view that the statement named
    * @param progress from 0 to 1
+   * @param waitsFor a source of it that gives nothing now, and why
    */
   public record BuildReport(
       String name,
@@ -84,5 +85,6 @@ public record ClusterReport(
       double progress,
       @Nullable Long eventsLeft,
       @Nullable Long shardsLeft,
-      @Nullable Long microsLeft) {}
+      @Nullable Long microsLeft,
+      @Nullable String waitsFor) {}
 }

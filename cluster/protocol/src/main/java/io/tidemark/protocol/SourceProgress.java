@@ -3,8 +3,11 @@ package io.tidemark.protocol;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.soabase.recordbuilder.core.RecordBuilder;
+import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.progress.ConnectorState;
+import io.tidemark.plan.progress.MissingKeys;
 import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.LeaderProof;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param origins where each partition began when it was first seen
  * @param offsets each partition's next offset
  * @param completeMillis the tables hold all events that could be read at this wall time
- * @param currentMillis the same with the events that waited behind open transactions
+ * @param currentMillis the same with the events that waited behind open transactions, and the files
+ *     that had not been found yet
  * @param beganMillis the wall time before which nothing was read, or 0 if that is not known
  * @param sightedMillis the source's name still stood for this log at this wall time, or 0
  * @param rejected null if an earlier release has read the source and the list is yet to be made
@@ -72,6 +76,14 @@ public record SourceProgress(
         null);
   }
 
+  /**
+   * Returns the moment by which it counts as stale. Files are found only by looking, so that leaves
+   * out the time that a healthy source has for it, which {@link #currentMillis} does not.
+   */
+  public long punctualMillis(Relation.Source source) {
+    return FilePlace.isReadBy(source) ? completeMillis : currentMillis;
+  }
+
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static SourceProgress of(Flat flat) {
     return new SourceProgress(
@@ -98,7 +110,8 @@ public record SourceProgress(
                 flat.hasTrustedGap,
                 flat.leaderProofs,
                 flat.tailPrints,
-                flat.mirrors),
+                flat.mirrors,
+                flat.missingKeys),
         flat.newestMillis,
         flat.trail);
   }
@@ -130,7 +143,8 @@ public record SourceProgress(
         topic.mirrors(),
         connector instanceof TopicState ? null : connector,
         newestMillis,
-        trail);
+        trail,
+        topic.missingKeys());
   }
 
   /**
@@ -163,5 +177,6 @@ public record SourceProgress(
       int mirrors,
       @Nullable ConnectorState connector,
       long newestMillis,
-      @Nullable Trail trail) {}
+      @Nullable Trail trail,
+      @Nullable MissingKeys missingKeys) {}
 }

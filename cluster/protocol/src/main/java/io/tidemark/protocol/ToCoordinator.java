@@ -406,6 +406,9 @@ public sealed interface ToCoordinator {
   /** Asks a resting cluster for the epoch after this one. */
   record WakeUp(long epoch) implements ToCoordinator {}
 
+  /** Asks for a look at a source's files, since a session's {@code max_staleness} needs one. */
+  record LookForFiles(RelationId source) implements ToCoordinator {}
+
   /**
    * Has a coordinator pass an order on to the gateways that it hears, except those that have
    * answered.

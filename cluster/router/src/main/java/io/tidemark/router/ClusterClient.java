@@ -376,6 +376,10 @@ public final class ClusterClient implements Cluster {
     return commands.run(new Command.ReportLastDay(), LastDay.class, Outcomes.NO_LEADER);
   }
 
+  WakeUp wakeUp() {
+    return wakeUp;
+  }
+
   private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {
     lease.heard(heard.epoch());
     return new EpochSnapshot(this, heard, feed.placement().shards().size(), feed.newest());

@@ -79,7 +79,7 @@ final class DefinitionRows {
   }
 
   private static @Nullable Interval staleness(Relation relation, Snapshot snapshot) {
-    Duration staleness = snapshot.staleness(relation.id());
+    Duration staleness = snapshot.delay(relation.id());
     return relation instanceof Relation.PlainView
             || relation instanceof Relation.SqlFunction
             || snapshot.catalog().suspended().containsKey(relation.id())

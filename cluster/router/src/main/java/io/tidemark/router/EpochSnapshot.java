@@ -31,7 +31,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class EpochSnapshot implements Snapshot {
   private final List<RelationStatus> errors;
   private final BurstAges bursts;
   private final SourceRefusals refusals;
+  private final Set<RelationId> askedFor = ConcurrentHashMap.newKeySet();
   private final boolean isPinned;
   private final int shardCount;
   private final long heardNanos;
@@ -176,10 +179,37 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public Duration staleness(RelationId relation) {
+    return ageOf(relation, true);
+  }
+
+  @Override
+  public Duration delay(RelationId relation) {
+    return ageOf(relation, false);
+  }
+
+  @Override
+  public boolean awaitsLook(List<RelationId> reads, Duration limit) {
+    if (isPinned || !refusals.hasFiles()) {
+      return false;
+    }
+    boolean awaits = false;
+    for (RelationId source : refusals.filesUnder(reads)) {
+      Duration staleness = staleness(source);
+      if (staleness.multipliedBy(2).compareTo(limit) > 0 && delay(source).compareTo(limit) <= 0) {
+        if (askedFor.add(source)) {
+          client.wakeUp().askForLook(source);
+        }
+        awaits |= staleness.compareTo(limit) > 0;
+      }
+    }
+    return awaits;
+  }
+
+  private Duration ageOf(RelationId relation, boolean withFinding) {
     return switch (catalog().get(relation)) {
       case Relation.View view ->
           view.reads().stream()
-              .map(this::staleness)
+              .map(input -> ageOf(input, withFinding))
               .max(Comparator.naturalOrder())
               .orElse(Duration.ZERO);
       case Relation.SourceTable table ->
@@ -187,10 +217,13 @@ final class EpochSnapshot implements Snapshot {
               .filter(half -> half.view().equals(relation))
               .map(half -> ageOf(half.wholeMillis()))
               .findAny()
-              .orElseGet(() -> staleness(table.source()));
+              .orElseGet(() -> ageOf(table.source(), withFinding));
       case Relation.Source source when source.id().value() >= Catalog.FIRST_USER_ID -> {
         SourceProgress progress = heard.epoch().sources().get(relation);
-        yield ageOf(progress == null ? 0 : progress.currentMillis());
+        yield ageOf(
+            progress == null
+                ? 0
+                : withFinding ? progress.currentMillis() : progress.punctualMillis(source));
       }
       default -> Duration.ZERO;
     };

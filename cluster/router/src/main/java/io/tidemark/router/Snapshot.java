@@ -60,6 +60,19 @@ public interface Snapshot extends ShardAccess {
   /** Returns how far a relation's rows trail the sources that feed it, by now. */
   Duration staleness(RelationId relation);
 
+  /** Does the same, less the time that a healthy source may take to find its files. */
+  default Duration delay(RelationId relation) {
+    return staleness(relation);
+  }
+
+  /**
+   * Asks for a look at the files under some relations, if they will soon need one to stay within a
+   * limit of staleness. Returns whether only such a look is lacking now.
+   */
+  default boolean awaitsLook(List<RelationId> reads, Duration limit) {
+    return false;
+  }
+
   /** Returns whether the tables hold an event. */
   default boolean contains(String source, int partition, long offset) {
     return false;

@@ -1,6 +1,7 @@
 package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SharedInputs;
 import io.tidemark.plan.state.RelationStatus;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,12 +29,18 @@ final class SourceRefusals {
   private final CommittedEpoch epoch;
   private final Catalog catalog;
   private final boolean hasTrails;
+  private final Set<RelationId> files;
   private final Map<List<RelationId>, Optional<Skewed>> verdicts = new ConcurrentHashMap<>();
 
   SourceRefusals(CommittedEpoch epoch, Catalog catalog) {
     this.epoch = epoch;
     this.catalog = catalog;
     hasTrails = epoch.sources().values().stream().anyMatch(source -> source.trail() != null);
+    files =
+        catalog.sources().stream()
+            .filter(FilePlace::isReadBy)
+            .map(Relation::id)
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -52,6 +60,15 @@ final class SourceRefusals {
       }
     }
     return all;
+  }
+
+  boolean hasFiles() {
+    return !files.isEmpty();
+  }
+
+  /** Returns the sources of files that some relations are made from. */
+  List<RelationId> filesUnder(List<RelationId> reads) {
+    return reads.stream().flatMap(id -> rootsOf(id).stream()).filter(files::contains).toList();
   }
 
   boolean hasTrails() {

@@ -309,7 +309,8 @@ final class SystemRows {
               build.progress(),
               build.eventsLeft(),
               build.shardsLeft(),
-              timeLeft));
+              timeLeft,
+              build.waitsFor()));
     }
     return batch(SystemRelations.BUILDS, rows);
   }

@@ -5,6 +5,7 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,15 @@ final class WakeUp {
       ask(newest.epoch(), now, ageNanos <= TOO_OLD_NANOS);
     }
     return ageNanos <= TOO_OLD_NANOS;
+  }
+
+  /**
+   * Asks for a look at a source's files. A question that is lost is put again at the next epoch.
+   */
+  void askForLook(RelationId source) {
+    for (var node : roster.get().coordinators()) {
+      platform.network().send(node, Channel.COORDINATOR, new ToCoordinator.LookForFiles(source));
+    }
   }
 
   /** Runs the task once the epoch that was asked for has come, or has not come in time. */

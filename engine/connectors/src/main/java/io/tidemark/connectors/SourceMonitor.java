@@ -16,6 +16,9 @@ public interface SourceMonitor extends AutoCloseable {
    */
   Duration ROUND = Duration.ofMillis(200);
 
+  /** How long a healthy source may take to find what has come, if it has to look for that. */
+  Duration FINDING = Duration.ofSeconds(10);
+
   /** Returns the latest finding without blocking. */
   Finding latest();
 
@@ -118,6 +121,9 @@ public interface SourceMonitor extends AutoCloseable {
    * @param writtenEnds the offset after its last record, which is later while a transaction is open
    * @param mayShrink whether a fault can take records from the log's end
    * @param askedMillis the wall time before the ends were asked for
+   * @param wholeMillis the ends take in all that had come by this wall time, or 0 if that is not
+   *     known. A log that tells its own ends is whole as of the question. A list of files is whole
+   *     only as of its last look.
    * @param chosen where the source's options have it begin, or null for the starts
    * @param archived what the leader knows of the source's archive, or null if it has none
    */
@@ -128,11 +134,12 @@ public interface SourceMonitor extends AutoCloseable {
       long[] writtenEnds,
       boolean mayShrink,
       long askedMillis,
+      long wholeMillis,
       Cleanup cleanup,
       @Nullable Places chosen,
       @Nullable Archived archived)
       implements Finding {
-    /** Describes a log alone. */
+    /** Describes a log alone, which has told its own ends. */
     public Found(
         String identity,
         long[] starts,
@@ -142,12 +149,54 @@ public interface SourceMonitor extends AutoCloseable {
         long askedMillis,
         Cleanup cleanup,
         @Nullable Places chosen) {
-      this(identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, null);
+      this(
+          identity,
+          starts,
+          ends,
+          writtenEnds,
+          mayShrink,
+          askedMillis,
+          askedMillis,
+          cleanup,
+          chosen,
+          null);
     }
 
     public Found beside(Archived archive) {
       return new Found(
-          identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, archive);
+          identity,
+          starts,
+          ends,
+          writtenEnds,
+          mayShrink,
+          askedMillis,
+          wholeMillis,
+          cleanup,
+          chosen,
+          archive);
+    }
+
+    /** Describes a list of what looks have found. */
+    public static Found listed(String identity, long[] ends, long askedMillis, long wholeMillis) {
+      return new Found(
+          identity,
+          new long[ends.length],
+          ends,
+          ends,
+          false,
+          askedMillis,
+          wholeMillis,
+          Cleanup.DELETE,
+          null,
+          null);
+    }
+
+    /**
+     * Returns the wall time as of which its ends count when it is compared with other sources. It
+     * stands still once the source has taken longer to find things than it may.
+     */
+    public long punctualMillis() {
+      return Math.min(askedMillis, wholeMillis + FINDING.toMillis());
     }
 
     /** Describes a log that is not compacted, and that only grows at its end. */
@@ -156,12 +205,31 @@ public interface SourceMonitor extends AutoCloseable {
     }
 
     public Found with(Cleanup known) {
-      return new Found(identity, starts, ends, writtenEnds, mayShrink, askedMillis, known, chosen);
+      return new Found(
+          identity,
+          starts,
+          ends,
+          writtenEnds,
+          mayShrink,
+          askedMillis,
+          wholeMillis,
+          known,
+          chosen,
+          null);
     }
 
     public Found beginningAt(Places places) {
       return new Found(
-          identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, places);
+          identity,
+          starts,
+          ends,
+          writtenEnds,
+          mayShrink,
+          askedMillis,
+          wholeMillis,
+          cleanup,
+          places,
+          null);
     }
 
     /**

@@ -91,6 +91,22 @@ class WatermarksTest {
   }
 
   @Test
+  void aFreezeOfAllNodesMakesNoPartitionIdle() {
+    send(1, 50);
+    send(0, 100);
+    pass(2);
+    cluster.simulation.nodes().forEach(SimulatedNode::pause);
+    pass(120);
+    cluster.simulation.nodes().forEach(SimulatedNode::resume);
+    pass(10);
+    send(1, 55);
+    assertInTime(50, 55, 100);
+
+    pass(30);
+    assertThat(watermark()).isEqualTo("90");
+  }
+
+  @Test
   void aPartitionThatTheLeaderCouldNotSeeYetHoldsTheWatermarkBack() {
     send(0, 20);
     send(1, 20);

@@ -3,7 +3,9 @@ package io.tidemark.coordinator.builds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.pacing.SourceStates;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.Catalog;
@@ -18,9 +20,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out how far builds have come, and from their recent pace how long they will take. */
 public final class BackfillMeter {
@@ -72,27 +77,53 @@ public final class BackfillMeter {
   }
 
   /** Describes each view and index that is building, or is built but not yet served. */
-  public List<ClusterReport.BuildReport> report(Catalog served) {
+  public List<ClusterReport.BuildReport> report(Catalog served, SourceStates states) {
     Catalog newest = state.history().newestCatalog();
     return Stream.concat(
             report(
-                served, view -> newest.find(view.id()).filter(now -> !now.building()).isPresent()),
-            report(newest, _ -> true))
+                served,
+                view -> newest.find(view.id()).filter(now -> !now.building()).isPresent(),
+                _ -> null),
+            report(newest, _ -> true, view -> waitOf(view, newest, states)))
         .toList();
   }
 
-  private Stream<ClusterReport.BuildReport> report(Catalog catalog, Predicate<Relation> isListed) {
+  private Stream<ClusterReport.BuildReport> report(
+      Catalog catalog,
+      Predicate<Relation> isListed,
+      Function<Relation.View, @Nullable String> waits) {
     return catalog
         .views()
         .filter(Relation.View::building)
         .filter(isListed)
-        .map(view -> report(view, catalog.get(catalog.buildOf(view.id()).orElseThrow().id())));
+        .map(view ->
+            report(
+                view,
+                catalog.get(catalog.buildOf(view.id()).orElseThrow().id()),
+                waits.apply(view)));
   }
 
-  private ClusterReport.BuildReport report(Relation.View view, Relation root) {
+  /**
+   * A build fails or goes on where its source needs a statement, so only the other states count.
+   */
+  private static @Nullable String waitOf(Relation.View view, Catalog catalog, SourceStates states) {
+    SortedSet<RelationId> roots = catalog.inputs().rootsOf(view.id());
+    for (Relation.Source source : catalog.sources()) {
+      if (roots.contains(source.id())) {
+        SourceState own = states.of(source);
+        if (own instanceof SourceState.Unreachable || own instanceof SourceState.Held) {
+          return "source %s %s".formatted(source.name(), own.predicate());
+        }
+      }
+    }
+    return null;
+  }
+
+  private ClusterReport.BuildReport report(
+      Relation.View view, Relation root, @Nullable String waitsFor) {
     Deque<Sample> recent = samples.get(view.id());
     if (recent == null) {
-      return new ClusterReport.BuildReport(view.name(), root.name(), 0, null, null, null);
+      return new ClusterReport.BuildReport(view.name(), root.name(), 0, null, null, null, waitsFor);
     }
     Sample first = recent.getFirst();
     Sample last = recent.getLast();
@@ -106,7 +137,8 @@ public final class BackfillMeter {
         last.shards.left,
         Double.isFinite(intervals)
             ? Long.valueOf((long) (intervals * (last.timeMicros - first.timeMicros)))
-            : null);
+            : null,
+        waitsFor);
   }
 
   /** A view must reach the live reader, or if it is a source's first, the end of the log. */

@@ -196,8 +196,10 @@ final class BuildSources {
       return Optional.of(standstill.describe(source));
     }
     // Where the store answers and a file still cannot be read, no outage is about to end.
+    SourceMonitor.Found found = watch.found(source.id());
     return watch.listing(source.id()) != null
-            && watch.found(source.id()) != null
+            && found != null
+            && found.punctualMillis() == found.askedMillis()
             && watch.isDown(source.id())
         ? Optional.of(unreachable(source))
         : Optional.empty();

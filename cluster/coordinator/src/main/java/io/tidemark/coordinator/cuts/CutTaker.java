@@ -38,7 +38,7 @@ public final class CutTaker {
       Duration.ofMillis(Timings.DIRECT.alignedMillis()).toNanos() - ROUND_NANOS;
 
   /** If this thread stands still for longer, the open rounds end, so that cuts stay narrow. */
-  private static final long STANDSTILL_NANOS = Duration.ofMillis(500).toNanos();
+  public static final long STANDSTILL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Monitors state their times in whole milliseconds, and by another clock. */
   private static final long ROUNDING_NANOS = Duration.ofMillis(3).toNanos();
@@ -140,7 +140,8 @@ public final class CutTaker {
     Map<RelationId, SourceMonitor.Found> answers = new TreeMap<>();
     for (RelationId source : sources) {
       if (!open.getLast().ends.containsKey(source)
-          && findings.apply(source) instanceof SourceMonitor.Found found) {
+          && findings.apply(source) instanceof SourceMonitor.Found found
+          && found.punctualMillis() == found.askedMillis()) {
         answers.put(source, found);
       }
     }

@@ -277,6 +277,7 @@ public final class EpochDriver {
 
   /** Does whatever is due. */
   public void step() {
+    time.look(clock.nanos());
     trace.committed(state.history().latest().epoch(), clock.nanos());
     if (commits.replicas().lacksReplicas()) {
       // A replica that is built now would lack the deltas of any epoch that was sealed meanwhile.

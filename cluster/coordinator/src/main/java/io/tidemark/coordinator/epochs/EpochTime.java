@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,16 @@ final class EpochTime {
   private int resets;
   private long closedMicros;
   private long closedNanos;
+  private long lookedNanos;
+
+  /** For how long the leader has stood still since the last epoch was closed. */
+  private long stoodNanos;
 
   EpochTime(CommittedEpoch last, Catalog itsCatalog, long nowNanos) {
     micros = last.timeMicros();
     closedMicros = micros;
     closedNanos = nowNanos;
+    lookedNanos = nowNanos;
     resets = itsCatalog.timeResets();
   }
 
@@ -31,12 +37,22 @@ final class EpochTime {
     return micros;
   }
 
+  /** Notes that the leader runs. Whatever froze it may have frozen the producers too. */
+  void look(long nowNanos) {
+    if (nowNanos - lookedNanos > CutTaker.STANDSTILL_NANOS) {
+      stoodNanos += nowNanos - lookedNanos;
+    }
+    lookedNanos = nowNanos;
+  }
+
   /** Gives an epoch the time of the barrier that has just closed it. */
   void close(UncommittedEpoch epoch, long nowNanos) {
+    look(nowNanos);
     long unseenMicros = micros - closedMicros - (nowNanos - closedNanos) / 1000;
     epoch.closedNanos = nowNanos;
     epoch.timeMicros = micros;
-    epoch.leapMicros = unseenMicros > LEAST_LEAP_MICROS ? unseenMicros : 0;
+    epoch.leapMicros = (unseenMicros > LEAST_LEAP_MICROS ? unseenMicros : 0) + stoodNanos / 1000;
+    stoodNanos = 0;
     closedMicros = micros;
     closedNanos = nowNanos;
   }

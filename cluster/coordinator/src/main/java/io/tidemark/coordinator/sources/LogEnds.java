@@ -79,7 +79,7 @@ public final class LogEnds {
       String identity, long[] offsets, long millis, long heardMillis, boolean intact) {}
 
   void add(SourceMonitor.Found found, long nowMillis) {
-    if (found.askedMillis() == askedMillis) {
+    if (found.askedMillis() == askedMillis || found.wholeMillis() == 0) {
       return;
     }
     askedMillis = found.askedMillis();
@@ -89,8 +89,12 @@ public final class LogEnds {
     }
     boolean intact =
         !found.mayShrink() || (read != null && covers(found.writtenEnds(), read.offsets));
-    add(readable, new Sample(found.identity(), found.ends(), askedMillis, nowMillis, intact));
-    add(written, new Sample(found.identity(), found.writtenEnds(), askedMillis, nowMillis, intact));
+    add(
+        readable,
+        new Sample(found.identity(), found.ends(), found.punctualMillis(), nowMillis, intact));
+    add(
+        written,
+        new Sample(found.identity(), found.writtenEnds(), found.wholeMillis(), nowMillis, intact));
   }
 
   /** Returns the earliest moment at which the log is known to have held all before the offsets. */

@@ -200,6 +200,14 @@ public final class SourceWatch implements AutoCloseable {
     return entry == null ? null : entry.guard.listing();
   }
 
+  /** Has a source of files look for new ones soon. */
+  public void askForLook(RelationId source) {
+    SourceMonitor.Listing listing = listing(source);
+    if (listing != null) {
+      var _ = listing.isWholeAsOf(clock.wallMillis());
+    }
+  }
+
   /** Notes that a view begins its backfill, which no committed epoch shows yet. */
   public void noteStart(RelationId view) {
     lastStartedId = Math.max(lastStartedId, view.value());

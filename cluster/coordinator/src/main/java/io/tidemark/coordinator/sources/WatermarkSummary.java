@@ -40,7 +40,9 @@ public record WatermarkSummary(
     SourceMonitor.@Nullable Sighting sighting,
     WatermarkCeiling ceiling) {
 
-  /** A leap of the time may be a step of the clocks, so no partition has been quiet for it. */
+  /**
+   * A leap of the time is a step of the clocks or a freeze, so no partition has been quiet for it.
+   */
   public WatermarkProgress after(
       List<EpochResult.Reading> readings,
       long[] offsets,

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.topic;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.topic.OpenGaps;
@@ -13,6 +15,7 @@ import io.tidemark.coordinator.topic.KeyComparison.Latest;
 import io.tidemark.coordinator.topic.KeyComparison.Vanished;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.progress.MissingKeys;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.GapReport.Question;
 import io.tidemark.plan.source.SourceFailure;
@@ -23,12 +26,14 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +57,7 @@ public final class GapReviews implements AutoCloseable {
   private record Review(
       KeyComparison comparison,
       List<Question> questions,
+      List<Integer> partitions,
       long trustCount,
       long beganNanos,
       CompletableFuture<SortedMap<Integer, Vanished>> vanished) {}
@@ -150,7 +156,10 @@ public final class GapReviews implements AutoCloseable {
     long[] offsets = progress.offsets();
     List<Question> questions = gaps.unanswered(source);
     long nowNanos = platform.clock().nanos();
-    boolean isAwaited = !questions.isEmpty() || gaps.oweComparison(topic);
+    boolean isAwaited =
+        !questions.isEmpty()
+            || gaps.oweComparison(topic)
+            || (topic.mayBeCompacted() && isNewlyAccepted(source, missingKeys(source, latest)));
     boolean isCaughtUp =
         progress.completeMillis() > platform.clock().wallMillis() - CAUGHT_UP_MILLIS;
     boolean isDue =
@@ -172,7 +181,7 @@ public final class GapReviews implements AutoCloseable {
         (questions.isEmpty()
                 ? IntStream.range(0, offsets.length).boxed()
                 : questions.stream().map(Question::partition))
-            .filter(partition -> mustHaveAllKeys(source, latest, partition))
+            .filter(partition -> mustHaveAllKeys(latest, partition))
             .toList();
     KeyComparison comparison =
         new KeyComparison(
@@ -187,6 +196,7 @@ public final class GapReviews implements AutoCloseable {
         new Review(
             comparison,
             questions,
+            partitions,
             gaps.trustCount(),
             nowNanos,
             CompletableFuture.supplyAsync(() -> comparison.compare(partitions), threads)));
@@ -194,14 +204,52 @@ public final class GapReviews implements AutoCloseable {
 
   /**
    * Returns whether only a missed delete explains a row without a record. Retention does too, and
-   * so do a loss that a user has accepted and a change of how keys are read.
+   * so does a change of how keys are read.
    */
-  private static boolean mustHaveAllKeys(Relation.Source source, Latest latest, int partition) {
+  private static boolean mustHaveAllKeys(Latest latest, int partition) {
     return !History.of(latest.found())
             .partitionsLacking(latest.progress().origins())
             .contains(partition)
-        && source.gaps().acceptedMillis() == 0
         && latest.progress().readingChange() == null;
+  }
+
+  private MissingKeys missingKeys(Relation.Source source, Latest latest) {
+    return requireNonNullElse(
+        gapsOf(source.id()).missingKeys(TopicState.of(latest.progress().connector())),
+        new MissingKeys(0, new TreeMap<>()));
+  }
+
+  /** Returns whether a user has accepted a loss, and it is yet to be seen which keys that took. */
+  private static boolean isNewlyAccepted(Relation.Source source, MissingKeys known) {
+    return source.gaps().acceptedMillis() != known.acceptedMillis();
+  }
+
+  /**
+   * Notes which keys some partitions lack, and returns why the source must stop, or null. Once a
+   * loss has been accepted, it goes on without just those that were missing then.
+   */
+  private @Nullable String judge(Review review, List<Integer> partitions, Latest latest) {
+    Relation.Source source = review.comparison.source;
+    MissingKeys known = missingKeys(source, latest);
+    long acceptedMillis = source.gaps().acceptedMillis();
+    boolean takesStock = review.questions.isEmpty() && isNewlyAccepted(source, known);
+    SortedMap<Integer, Long> prints = new TreeMap<>(known.prints());
+    String loss = null;
+    for (int partition : partitions) {
+      Vanished lost = review.vanished.resultNow().get(partition);
+      Long before = lost == null ? prints.remove(partition) : prints.put(partition, lost.prints);
+      boolean isAccepted =
+          acceptedMillis != 0
+              && (takesStock || (lost != null && Objects.equals(before, lost.prints)));
+      if (lost != null && !isAccepted && loss == null) {
+        loss = describe(partition, lost);
+      }
+    }
+    MissingKeys now = new MissingKeys(takesStock ? acceptedMillis : known.acceptedMillis(), prints);
+    if (!now.equals(known)) {
+      gapsOf(source.id()).noteMissing(now);
+    }
+    return loss;
   }
 
   private void finish(Review review, Latest latest) {
@@ -225,12 +273,13 @@ public final class GapReviews implements AutoCloseable {
         review.questions.stream().filter(gaps.unanswered(source)::contains).toList();
     List<Integer> waiting = questions.stream().map(Question::partition).toList();
     String loss =
-        review.vanished.resultNow().entrySet().stream()
-            .filter(lost -> review.questions.isEmpty() || waiting.contains(lost.getKey()))
-            .filter(lost -> mustHaveAllKeys(source, latest, lost.getKey()))
-            .map(lost -> describe(lost.getKey(), lost.getValue()))
-            .findFirst()
-            .orElse(null);
+        judge(
+            review,
+            review.partitions.stream()
+                .filter(partition -> review.questions.isEmpty() || waiting.contains(partition))
+                .filter(partition -> mustHaveAllKeys(latest, partition))
+                .toList(),
+            latest);
     gaps.rest(loss == null ? nowNanos : nowNanos + RETRY_NANOS, restedNanos, null);
     if (loss != null) {
       log.accept(

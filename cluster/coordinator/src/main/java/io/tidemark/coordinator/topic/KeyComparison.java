@@ -5,6 +5,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.KeyPrints;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
@@ -44,6 +45,9 @@ final class KeyComparison {
   static final class Vanished {
     final List<String> examples = new ArrayList<>();
     long count;
+
+    /** The sum of their prints. */
+    long prints;
   }
 
   final Relation.Source source;
@@ -208,6 +212,7 @@ final class KeyComparison {
         if (unseen.has(page.prints()[row])) {
           KeyPage.NamedKey name = page.names().get(row);
           Vanished lost = vanished.computeIfAbsent(name.partition(), _ -> new Vanished());
+          lost.prints += KeyPrints.withoutVersion(page.prints()[row]);
           if (lost.count++ < NAMED_KEYS) {
             lost.examples.add(name.key());
           }

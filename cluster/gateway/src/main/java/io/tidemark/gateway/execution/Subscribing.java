@@ -157,7 +157,12 @@ public record Subscribing(
   }
 
   private static @Nullable BiConsumer<List<RelationId>, Snapshot> stalenessCheck(Duration limit) {
-    return limit.isZero() ? null : (reads, epoch) -> Reads.checkStaleness(reads, epoch, limit);
+    return limit.isZero()
+        ? null
+        : (reads, epoch) -> {
+          var _ = epoch.awaitsLook(reads, limit);
+          Reads.checkStaleness(reads, epoch, limit);
+        };
   }
 
   @Override

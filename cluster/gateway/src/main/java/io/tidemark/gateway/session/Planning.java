@@ -218,9 +218,13 @@ public final class Planning implements AutoCloseable {
     return runs
         && snapshot != null
         && !requireNonNull(plan).isCompletedExceptionally()
-        && (!snapshot().errors().isEmpty() || joinsAligningSources())
+        && (!snapshot().errors().isEmpty() || joinsAligningSources() || awaitsLook())
         && session.transaction().snapshot() == null
         && session.variables().current().readEpoch().isEmpty();
+  }
+
+  private boolean awaitsLook() {
+    return TableWaits.awaitsLook(plan(), snapshot(), session.variables().current().maxStaleness());
   }
 
   private boolean joinsAligningSources() {
@@ -256,7 +260,7 @@ public final class Planning implements AutoCloseable {
   private boolean isTooStale(List<RelationId> views) {
     Duration limit = session.variables().current().maxStaleness();
     return !limit.isZero()
-        && views.stream().anyMatch(view -> snapshot().staleness(view).compareTo(limit) > 0);
+        && views.stream().anyMatch(view -> snapshot().delay(view).compareTo(limit) > 0);
   }
 
   private boolean awaitsTables() {
@@ -264,6 +268,7 @@ public final class Planning implements AutoCloseable {
         TableWaits.isLocked(plan(), snapshot())
             || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
                 && (TableWaits.pinMustWait(plan(), snapshot()) || joinsAligningSources()))
+            || (!last(polls, TableWaits.LONGEST_FORESIGHT) && awaitsLook())
             || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
                 && TableWaits.addsToBacklog(plan(), snapshot()));
     if (waits) {

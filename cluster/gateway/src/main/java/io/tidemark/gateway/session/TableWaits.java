@@ -74,6 +74,11 @@ public final class TableWaits {
     return snapshot.skewAmong(readsOf(plan, snapshot)).filter(snapshot::endsSoon).isPresent();
   }
 
+  /** Returns whether a statement would pass its limit of staleness after a look for new files. */
+  public static boolean awaitsLook(Plan plan, Snapshot snapshot, Duration maxStaleness) {
+    return !maxStaleness.isZero() && snapshot.awaitsLook(readsOf(plan, snapshot), maxStaleness);
+  }
+
   /** The epoch does not have the tables that the transaction has made. */
   static List<RelationId> readsOf(Plan plan, Snapshot snapshot) {
     return plan.query() != null

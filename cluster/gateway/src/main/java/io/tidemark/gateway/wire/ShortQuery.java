@@ -144,6 +144,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   private boolean suits(Snapshot snapshot) {
     return snapshot.catalog().version() == request.catalogVersion()
         && !TableWaits.holdsUp(request.plan(), snapshot)
+        && !TableWaits.awaitsLook(request.plan(), snapshot, profile.maxStaleness())
         && (profile.allowsSkew()
             || snapshot.skewAmong(requireNonNull(request.plan().query()).reads()).isEmpty());
   }

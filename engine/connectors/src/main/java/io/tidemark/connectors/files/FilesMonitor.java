@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a source's files. A file becomes part of the log when the catalog lists it, so the log's
- * end is always known, and a store that is away holds no other source back. It belongs to the
- * leader's loop.
+ * end is always known. That proves no freshness: only a look that has left out no file does. It
+ * belongs to the leader's loop.
  */
 final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, ProgressKeeper {
-  private static final long PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long PERIOD_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final FilesSource source;
   private final Clock clock;
@@ -33,8 +33,11 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   private volatile long[] ends;
   private volatile boolean isClosed;
 
+  /** When the last look began that has left out no file, or 0. */
+  private volatile long wholeMillis;
+
   private long wantedMillis;
-  private long endedNanos;
+  private long beganNanos;
   private @Nullable Look running;
 
   /** The last look, once the committed list has all that it found. */
@@ -65,12 +68,16 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   @Override
   public Finding latest() {
     Outcome known = last;
+    long nowMillis = clock.wallMillis();
+    // The ends are set first, so they have all that this look has found.
+    long lookedMillis = Math.min(wholeMillis, nowMillis);
+    Found found = Found.listed(source.identity(), ends, nowMillis, lookedMillis);
     return known != null
-            && known.files == null
             && known.failure != null
             && known.failure.isPassing()
+            && found.punctualMillis() < nowMillis
         ? new Unreachable(known.failure.getMessage())
-        : new Found(source.identity(), new long[ends.length], ends, clock.wallMillis());
+        : found;
   }
 
   @Override
@@ -104,6 +111,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     committed = newest;
     if (proposed != null && Objects.equals(proposed.files, newest.files())) {
       last = proposed;
+      wholeMillis = proposed.failure == null ? proposed.startedMillis : wholeMillis;
       proposed = null;
     }
   }
@@ -123,7 +131,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     if (!Objects.equals(look.base, definition.files()) || countersBefore != look.countersBefore) {
       return null;
     }
-    endedNanos = clock.nanos();
+
     FileSurvey.Result result =
         look.result.isCompletedExceptionally()
             ? new FileSurvey.Result(
@@ -139,10 +147,11 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     Outcome known = last;
     return known == null
         || known.startedMillis < wantedMillis
-        || clock.nanos() - endedNanos >= PAUSE_NANOS;
+        || clock.nanos() - beganNanos >= PERIOD_NANOS;
   }
 
   private void begin(@Nullable FileList base, long[] offsets, int countersBefore) {
+    beganNanos = clock.nanos();
     FileSurvey current = survey;
     Outcome known = last;
     boolean retries = known != null && known.startedMillis < wantedMillis;

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.topic;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.MissingKeys;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.GapReport.Question;
@@ -23,6 +24,7 @@ public final class OpenGaps {
 
   private long checkedCount = -1;
   private @Nullable Rest rest;
+  private @Nullable MissingKeys missingKeys;
 
   /** Takes an epoch's reports, and the source as that epoch had it. */
   void hear(Relation source, List<GapReport> reports) {
@@ -67,6 +69,15 @@ public final class OpenGaps {
   /** Returns the {@link TopicState#hasTrustedGap} that follows some state. */
   public boolean oweComparison(@Nullable TopicState before) {
     return !areChecked(before) && (trustCount > 0 || (before != null && before.hasTrustedGap()));
+  }
+
+  /** Returns the {@link TopicState#missingKeys} that follow some state. */
+  public @Nullable MissingKeys missingKeys(@Nullable TopicState before) {
+    return missingKeys != null || before == null ? missingKeys : before.missingKeys();
+  }
+
+  public void noteMissing(MissingKeys keys) {
+    missingKeys = keys;
   }
 
   /** Returns whether a reader still passed gaps in the last epoch, which voids a comparison. */

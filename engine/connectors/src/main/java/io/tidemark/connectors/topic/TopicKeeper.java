@@ -126,7 +126,8 @@ public final class TopicKeeper implements ProgressKeeper {
         monitor.leaderProofs(
             read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)),
         tailPrints(epoch, before, live),
-        Mirrors.of(epoch.source().options()).followed().size());
+        Mirrors.of(epoch.source().options()).followed().size(),
+        gaps.missingKeys(before));
   }
 
   private static long[] tailPrints(

@@ -169,7 +169,8 @@ public final class SystemRelations {
               new Column("progress", SqlType.DOUBLE),
               new Column("events_left", SqlType.BIGINT),
               new Column("shards_left", SqlType.BIGINT),
-              new Column("time_left", SqlType.INTERVAL)));
+              new Column("time_left", SqlType.INTERVAL),
+              new Column("waits_for", SqlType.TEXT)));
 
   public static final Relation.Virtual RELATIONS =
       new Relation.Virtual(

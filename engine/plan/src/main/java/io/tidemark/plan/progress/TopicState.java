@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     up to 0.5.0 stored.
  * @param tailPrints checksums of each partition's last records, by which a mirror is known, or 0
  * @param mirrors how many the source had followed when the marks and proofs were made
+ * @param missingKeys null if there have been none, and no loss has been accepted
  */
 @RecordBuilder
 public record TopicState(
@@ -46,7 +47,8 @@ public record TopicState(
     boolean hasTrustedGap,
     @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
     long[] tailPrints,
-    int mirrors)
+    int mirrors,
+    @Nullable MissingKeys missingKeys)
     implements ConnectorState, TopicStateBuilder.With {
   private static final TopicState EMPTY = new TopicState(new int[0], 0);
 
@@ -63,7 +65,8 @@ public record TopicState(
         false,
         null,
         new long[0],
-        0);
+        0,
+        null);
   }
 
   /** Returns it for the topic that a source reads now. A mirror numbers its leaders for itself. */

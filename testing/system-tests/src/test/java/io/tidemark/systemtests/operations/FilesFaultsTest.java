@@ -69,12 +69,14 @@ class FilesFaultsTest {
         await(
             sql,
             "SELECT state || (error LIKE 'cannot list%') FROM tidemark.sources",
-            "runningtrue");
+            "unreachabletrue");
         run(sql, "INSERT INTO recent VALUES (%d)".formatted(ROWS));
+        assertThat(run(sql, "TABLE totals")).isEqualTo(totalsOf(ROWS + 1));
         run(sql, "SET max_staleness = '2s'");
+        assertFails(sql, "TABLE totals", "57P03", "max_staleness");
+        link.cut(false);
         await(sql, "TABLE totals", totalsOf(ROWS + 1));
         run(sql, "RESET max_staleness");
-        link.cut(false);
 
         String export =
             "COPY recent TO 's3://backups/out' WITH (FORMAT parquet, %s)".formatted(store);

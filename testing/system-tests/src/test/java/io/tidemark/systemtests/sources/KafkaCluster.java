@@ -6,6 +6,7 @@ import static org.hamcrest.Matchers.equalTo;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.TcpProxy;
 import io.tidemark.testkit.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -34,6 +35,19 @@ final class KafkaCluster implements AutoCloseable {
     producer = producer(Map.of());
     this.cluster = cluster;
     sql = cluster.connect(0);
+  }
+
+  /**
+   * Returns the settings of a broker on three ports, the last of which is reached through a link.
+   */
+  static Map<String, String> listeningBehind(TcpProxy link, int port) {
+    String listeners =
+        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,LINKED://".formatted(port, port + 1);
+    return Map.of(
+        "listeners", listeners + "127.0.0.1:" + (port + 2),
+        "advertised.listeners", listeners + link.address(),
+        "listener.security.protocol.map",
+            "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,LINKED:PLAINTEXT");
   }
 
   KafkaProducer<String, String> producer(Map<String, Object> settings) {

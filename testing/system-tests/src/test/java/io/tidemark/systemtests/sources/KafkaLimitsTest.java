@@ -12,6 +12,7 @@ import io.tidemark.testkit.TcpProxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -59,17 +60,12 @@ class KafkaLimitsTest {
     int port = FreePorts.range(3);
     slowLink = new TcpProxy(port + 2);
     slowLink.limit(24_000_000);
-    String listeners =
-        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,SLOW://".formatted(port, port + 1);
-    Map<String, String> settings =
+    Map<String, String> settings = new HashMap<>(KafkaCluster.listeningBehind(slowLink, port));
+    settings.putAll(
         Map.of(
-            "listeners", listeners + "127.0.0.1:" + (port + 2),
-            "advertised.listeners", listeners + slowLink.address(),
-            "listener.security.protocol.map",
-                "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SLOW:PLAINTEXT",
             "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
             "allow.everyone.if.no.acl.found", "true",
-            "log.index.size.max.bytes", "65536");
+            "log.index.size.max.bytes", "65536"));
     site =
         new KafkaCluster(
             KafkaBroker.start(

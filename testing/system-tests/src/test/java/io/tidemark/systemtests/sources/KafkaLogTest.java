@@ -256,6 +256,30 @@ class KafkaLogTest extends TwoBrokers {
     await(() -> site.source("state", "robbed"), "stopped");
     assertThat(site.source("error", "robbed")).contains("lacks 1 of the stored keys, such as (a)");
     assertThat(site.lastRows("robbed", "TABLE robbed_rows")).isEqualTo("a,b");
+
+    site.run("ALTER SOURCE robbed RESUME WITH (history = 'available')");
+    site.await("TABLE robbed_rows", "a,b,c");
+    // A gap that has taken no further key is passed, and one that has is not.
+    pause("robbed");
+    long overwritten = Files.size(segment);
+    put("robbed", "d", 4);
+    put("robbed", "d", 5);
+    hideBatch(segment, overwritten);
+    site.run("ALTER SOURCE robbed RESUME");
+    site.await("TABLE robbed_rows", "a,b,c,d");
+
+    long row = Files.size(segment);
+    put("robbed", "e", 6);
+    site.await("TABLE robbed_rows", "a,b,c,d,e");
+    pause("robbed");
+    long laterDelete = Files.size(segment);
+    put("robbed", "e", null);
+    put("robbed", "f", 7);
+    hideBatch(segment, row);
+    hideBatch(segment, laterDelete);
+    site.run("ALTER SOURCE robbed RESUME");
+    await(() -> site.source("state", "robbed"), "stopped");
+    assertThat(site.source("error", "robbed")).contains("lacks 2 of the stored keys", "(e)");
   }
 
   /** The reader waits at the first gap, and passes the second, which has come behind its survey. */
