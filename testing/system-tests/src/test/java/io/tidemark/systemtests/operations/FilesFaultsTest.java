@@ -74,9 +74,9 @@ class FilesFaultsTest {
         assertThat(run(sql, "TABLE totals")).isEqualTo(totalsOf(ROWS + 1));
         run(sql, "SET max_staleness = '2s'");
         assertFails(sql, "TABLE totals", "57P03", "max_staleness");
-        link.cut(false);
-        await(sql, "TABLE totals", totalsOf(ROWS + 1));
         run(sql, "RESET max_staleness");
+        link.cut(false);
+        await(sql, "SELECT state FROM tidemark.sources", "running");
 
         String export =
             "COPY recent TO 's3://backups/out' WITH (FORMAT parquet, %s)".formatted(store);

@@ -85,7 +85,7 @@ abstract class TwoBrokers {
    */
   static void pause(String source) throws Exception {
     site.run("ALTER SOURCE %s PAUSE".formatted(source));
-    site.run("CREATE TABLE after_%s (n int)".formatted(source));
+    site.run("CREATE TABLE IF NOT EXISTS after_%s (n int)".formatted(source));
     site.run("INSERT INTO after_%s VALUES (1)".formatted(source));
   }
 
