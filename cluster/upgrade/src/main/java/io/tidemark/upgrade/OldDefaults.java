@@ -16,7 +16,7 @@ final class OldDefaults {
   private static final Map<String, Map<String, String>> BY_CONNECTOR =
       Map.of(
           "kafka",
-          Map.of("on_error", "reject"),
+          Map.of("on_error", "reject", "missing_fields", "*"),
           "files",
           Map.of("on_error", "reject"),
           "postgres",
