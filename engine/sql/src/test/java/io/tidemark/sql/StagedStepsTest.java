@@ -1,20 +1,20 @@
 package io.tidemark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.plan.ddl.CatalogGuard;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
+import io.tidemark.plan.ddl.CatalogGuard;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,7 +66,10 @@ class StagedStepsTest {
     Relation table = start.userRelations().getFirst();
     Relation twin = table.renamed(table.qualifiedName().sibling("twin"));
     Catalog spoilt =
-        start.with(start.nextId(), Stream.concat(start.userRelations().stream(), Stream.of(twin)).toList(), List.of());
+        start.with(
+            start.nextId(),
+            Stream.concat(start.userRelations().stream(), Stream.of(twin)).toList(),
+            List.of());
     assertThatThrownBy(() -> CatalogGuard.check(start, spoilt)).hasMessageContaining("one id");
     CatalogGuard.check(spoilt, withOther(spoilt));
   }

@@ -11,15 +11,14 @@ import java.util.stream.Stream;
  * The columns whose fields may go from the events' schemas. For any other that a view reads, the
  * source stops and asks, since a field that was renamed would become NULL in silence.
  *
- * @param source its name, for the statements that errors advise
  * @param accepted the option's entries
  */
-public record MissingFields(String source, List<String> accepted) {
+public record MissingFields(List<String> accepted) {
   public static final String OPTION = "missing_fields";
 
   private static final String ALL = "*";
 
-  public static final MissingFields NONE = new MissingFields("", List.of());
+  public static final MissingFields NONE = new MissingFields(List.of());
 
   static MissingFields of(SourceOptions options, Relation.Source source) {
     List<String> entries =
@@ -33,7 +32,7 @@ public record MissingFields(String source, List<String> accepted) {
         throw options.invalid(OPTION, "*, or columns with commas between");
       }
     }
-    return new MissingFields(source.name(), entries);
+    return new MissingFields(entries);
   }
 
   public boolean accepts(String column) {
@@ -43,7 +42,6 @@ public record MissingFields(String source, List<String> accepted) {
   /** Words the statements with which the source goes on without the fields of some columns. */
   public String wayOnWithout(List<String> columns) {
     return WayOn.bySetting(
-        source,
         OPTION,
         Stream.concat(accepted.stream(), columns.stream()).collect(Collectors.joining(", ")));
   }

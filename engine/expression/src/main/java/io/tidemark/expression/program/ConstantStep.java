@@ -1,6 +1,5 @@
 package io.tidemark.expression.program;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -10,6 +9,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats the value of an expression that reads no column, so that kernels need no second loop for

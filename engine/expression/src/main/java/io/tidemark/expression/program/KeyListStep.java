@@ -1,6 +1,5 @@
 package io.tidemark.expression.program;
 
-import java.util.Map;
 import io.tidemark.expression.function.Library;
 import io.tidemark.expression.function.kernel.Coercions;
 import io.tidemark.plan.Expr;
@@ -12,6 +11,7 @@ import io.tidemark.types.WorkLimit;
 import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,9 @@ final class KeyListStep extends ProgramStep {
         }
         List<SqlType> types = call.arguments().stream().map(Expr::type).toList();
         List<Expr> sides =
-            Coercions.convert(call.arguments(), comparedAs.computeIfAbsent(types, _ -> Library.resolve("=", types).parameters()));
+            Coercions.convert(
+                call.arguments(),
+                comparedAs.computeIfAbsent(types, _ -> Library.resolve("=", types).parameters()));
         if (Compiler.isConstant(sides.getFirst())) {
           sides = sides.reversed();
         }
