@@ -41,7 +41,7 @@ Only the last was built. A new file is refused if it is like a listed one, or if
 
 Skipping is now a fact of the list, which readers alone go by. A skipped file's offsets are empty for good, the views that may have its rows are marked, and if it is wanted again it gets new offsets. The entry keeps a bound of those views' ids, so that one whose mark was accepted is marked again then. That also covers a file that breaks between its check and its read: its partition waits, and skipping it marks whoever has a part.
 
-What stays: between a compaction's write and its first delete, its file cannot be told from new rows that equal old ones.
+That left the time between a compaction's write and its first delete, which [a later design](compacted-files.md) covers.
 
 DuckDB and pyarrow write no checksums of pages by default. Numbers are now held to their footer's bounds, and flat columns to its count of NULLs. A changed low bit or letter still passes. A checksum of our own, taken when a new file is read through, would show only what rots later without a change of the store's version. It would need an entry for each column of each group in the catalog, and was not built.
 
