@@ -6,6 +6,6 @@
 
 **Fix.** A move needs evidence besides the contents. In a folder that is the time of modification. S3 has none, since a move is a copy and a delete, and equal bytes have one ETag. There the file must keep its name and the numbers in its folders, and must not be in `expired_files`. Any other is refused as a possible copy, with both ways on. Refusing all moves in S3 would be simpler, and would end every source whose job moves files from `new/` to `done/`.
 
-**Test.** `RewrittenFilesTest#theNextDaysFileIsNoMoveThoughItHasTheSameContents`.
+**Tests.** `ListRevisionTest`, `RewrittenFilesTest#theNextDaysFileIsNoMoveThoughItHasTheSameContents`.
 
-**Left.** `monday/fees.parquet` and then `tuesday/fees.parquet`, with the same bytes and without `expired_files`, still look like a move.
+**Left.** In S3, `monday/fees.parquet` and then `tuesday/fees.parquet`, with the same bytes and without `expired_files`, still look like a move.

@@ -256,8 +256,10 @@ public interface SourceMonitor extends AutoCloseable {
    * @param starts from where the two together have each partition up to its end
    * @param unsure the partitions in which that is only the earliest that it can be
    * @param failure why that will not become known by itself, or null
+   * @param mayExpire whether its writers have yet to say that they let nothing more expire
    */
-  record Archived(long[] firsts, long[] starts, BitSet unsure, @Nullable String failure) {}
+  record Archived(
+      long[] firsts, long[] starts, BitSet unsure, @Nullable String failure, boolean mayExpire) {}
 
   /**
    * How a log gets rid of records.

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** An object store in memory, for real threads. */
 public final class MemoryStore implements WholeObjects {
   public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   public final AtomicInteger calls = new AtomicInteger();
   public volatile boolean isAway;
+  public volatile @Nullable RuntimeException bug;
 
   @Override
   public NavigableMap<String, byte[]> objects() {
@@ -53,7 +55,9 @@ public final class MemoryStore implements WholeObjects {
 
   private void begin() {
     calls.incrementAndGet();
-    if (isAway) {
+    if (bug != null) {
+      throw bug;
+    } else if (isAway) {
       throw new ObjectStoreFailure("the store does not answer", true);
     }
   }

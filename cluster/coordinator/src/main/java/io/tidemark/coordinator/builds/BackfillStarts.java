@@ -392,6 +392,7 @@ public final class BackfillStarts {
 
   private long[] withinHistory(Relation.View view, RelationId source, long[] needed) {
     History history = history(source);
+    awaitsArchive |= history.mayShrinkFrom(needed);
     if (history.isUnsureFrom(needed)) {
       awaitsArchive = true;
       if (history.archiveFailure() != null) {

@@ -94,6 +94,9 @@ public final class ArchiveSupervisor {
         SourceMonitor.Found topic =
             watch.logFinding(source.id()) instanceof SourceMonitor.Found found ? found : null;
         long[] logStarts = History.of(topic).ofLog(progress.identity()).logStarts();
+        long nowMillis = agreedMillis.getAsLong();
+        boolean mayCollect = !isReplayed(source);
+        archive.ordered(mayCollect, nowMillis);
         // Those without a share have readers too.
         up().forEach(worker ->
             orders
@@ -112,9 +115,9 @@ public final class ArchiveSupervisor {
                         archive.reached(progress.offsets().length),
                         archive.agreed(progress.offsets().length),
                         archive.failure(),
-                        !isReplayed(source),
+                        mayCollect,
                         !source.paused() && (topic == null || topic.cleanup().compacts()),
-                        agreedMillis.getAsLong())));
+                        nowMillis)));
       }
     }
     Set<NodeId> relieved = ordered;

@@ -39,6 +39,11 @@ final class ArchiveWatch {
 
   private boolean isClaimed;
 
+  /** The time of the last order that has let files expire. */
+  private long collectedMillis;
+
+  private Set<NodeId> sharers = Set.of();
+
   private record Debt(long offset, long sinceNanos) {}
 
   /** Takes over what is known of the same place under the source's earlier options. */
@@ -121,8 +126,22 @@ final class ArchiveWatch {
     }
   }
 
+  /** Notes whether an order lets files expire. The clocks may have stepped back since the last. */
+  void ordered(boolean mayCollect, long agreedMillis) {
+    collectedMillis = mayCollect ? agreedMillis : Math.min(collectedMillis, agreedMillis - 1);
+  }
+
+  /** Returns whether files may expire yet that the extents have. */
+  private boolean mayExpire() {
+    return options.keep() != null
+        && sharers.stream()
+            .map(standings::get)
+            .anyMatch(each -> each == null || each.keptSinceMillis() <= collectedMillis);
+  }
+
   /** Notes who has a share now, and what there is to archive. */
   void ordered(Set<NodeId> workers, long[] committed, long nowNanos) {
+    sharers = workers;
     standings.keySet().retainAll(workers);
 
     for (int p = 0; p < committed.length; p++) {
@@ -148,7 +167,7 @@ final class ArchiveWatch {
         unsure.set(p, Math.min(extent.next(), extent.agreed()) < logStarts[p]);
       }
     }
-    return new SourceMonitor.Archived(firsts, starts, unsure, failure());
+    return new SourceMonitor.Archived(firsts, starts, unsure, failure(), mayExpire());
   }
 
   /** Takes the source's number of partitions, or 0 if that is not known yet. */

@@ -74,6 +74,14 @@ public final class History {
         && Offsets.behind(needed, logStarts()).stream().anyMatch(archived.unsure()::get);
   }
 
+  /** Returns whether these offsets need an archive whose oldest files may yet expire. */
+  public boolean mayShrinkFrom(long[] needed) {
+    return log != null
+        && log.archived() != null
+        && log.archived().mayExpire()
+        && !Offsets.behind(needed, logStarts()).isEmpty();
+  }
+
   /** Returns whether an archive may have all that compaction has removed after these offsets. */
   public boolean isArchivedFrom(long[] needed) {
     return log != null

@@ -3,7 +3,9 @@ package io.tidemark.server.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
@@ -82,11 +84,14 @@ public final class ContinuousRestoreSource implements RestoreSource {
               .rewritingBackups(backup -> backup.restored(standing, options));
       for (Relation.Source source : catalog.sources()) {
         ArchiveOptions archive = ArchiveOptions.of(source);
+        Map<String, String> known = source.options();
         if (archive != null) {
-          catalog =
-              catalog
-                  .updating(source.withOptions(archive.withSecretsOf(options)))
-                  .asVersion(catalog.version());
+          known = archive.withSecretsOf(options);
+        } else if (FilePlace.isReadBy(source)) {
+          known = BackupDefinition.of("", known).restored("", options).options();
+        }
+        if (!known.equals(source.options())) {
+          catalog = catalog.updating(source.withOptions(known)).asVersion(catalog.version());
         }
       }
       origin = new RestorePoint(manifest.chains().size(), contents.epoch(), catalog).restored();

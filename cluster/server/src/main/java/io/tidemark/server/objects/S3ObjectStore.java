@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.io.ByteArrayInputStream;
@@ -35,6 +36,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
@@ -83,6 +85,10 @@ final class S3ObjectStore implements ObjectStore {
 
   private static S3Client clientFor(BackupDefinition backup) {
     Map<String, String> options = backup.options();
+    SecretOptions.missingFrom(options)
+        .ifPresent(reason -> {
+          throw new ObjectStoreFailure(reason, false);
+        });
     String id = requireNonNull(options.get(BackupDefinition.ACCESS_KEY_ID));
     String secret = requireNonNull(options.get(BackupDefinition.SECRET_ACCESS_KEY));
     String token = options.get(BackupDefinition.SESSION_TOKEN);
@@ -210,7 +216,8 @@ final class S3ObjectStore implements ObjectStore {
             name,
             s3 -> {
               for (S3Object object :
-                  s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + name))
+                  s3.listObjectsV2Paginator(list ->
+                          list.bucket(bucket).prefix(prefix + name).encodingType(EncodingType.URL))
                       .contents()) {
                 String found = object.key().substring(prefix.length());
                 // Consoles make an object of a folder's own name.
@@ -265,7 +272,11 @@ final class S3ObjectStore implements ObjectStore {
                 from ->
                     s3
                         .listObjectsV2Paginator(list ->
-                            list.bucket(bucket).prefix(start).delimiter("/").startAfter(from))
+                            list.bucket(bucket)
+                                .prefix(start)
+                                .delimiter("/")
+                                .startAfter(from)
+                                .encodingType(EncodingType.URL))
                         .contents()
                         .stream()
                         .map(object -> listed(object, start))

@@ -25,6 +25,7 @@ final class PartitionSchedule {
   final int partition;
   final PartitionArchive files;
   boolean isBusy;
+  boolean isExpiring;
   ArchiveStanding.@Nullable Extent extent;
   ArchiveStanding.@Nullable Trouble trouble;
 

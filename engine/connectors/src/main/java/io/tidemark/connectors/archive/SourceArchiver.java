@@ -109,7 +109,10 @@ final class SourceArchiver implements AutoCloseable {
         right != null && right.starts() != null,
         right == null ? null : right.refusal(),
         partitions.values().stream().flatMap(each -> Stream.ofNullable(each.extent)).toList(),
-        troubles.max(Comparator.comparing(ArchiveStanding.Trouble::kind)).orElse(null));
+        troubles.max(Comparator.comparing(ArchiveStanding.Trouble::kind)).orElse(null),
+        order.mayCollect() || partitions.values().stream().anyMatch(each -> each.isExpiring)
+            ? 0
+            : order.agreedMillis());
   }
 
   /** Returns the work that has waited longest, or null if none is due or it has so many jobs. */
@@ -132,6 +135,7 @@ final class SourceArchiver implements AutoCloseable {
     jobs++;
     ArchiveOrder current = order;
     boolean hasUpkeep = order.mayCollect() && next.needsUpkeep(keep, nowNanos);
+    next.isExpiring = hasUpkeep;
     RecordCopier copier = idle.isEmpty() ? new RecordCopier(topic, clock) : idle.pop();
     return () ->
         finish(next, copier, attempt(() -> work(next, current, hasUpkeep, copier, fileBytes)));
@@ -178,6 +182,7 @@ final class SourceArchiver implements AutoCloseable {
   private synchronized void finish(
       PartitionSchedule job, RecordCopier copier, ArchiveStanding.@Nullable Trouble trouble) {
     job.isBusy = false;
+    job.isExpiring = false;
     job.trouble = trouble;
     job.servedNanos = clock.nanos();
     jobs--;

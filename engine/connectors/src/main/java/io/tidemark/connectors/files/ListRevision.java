@@ -152,12 +152,12 @@ final class ListRevision {
 
   /**
    * A later day can have the contents of an earlier one, so a move needs more evidence than those:
-   * the time of modification, which S3 does not keep, or else the name.
+   * the time of modification, or in S3, which does not keep that, the name.
    */
   private boolean isMove(FoundFile from, FoundFile to) {
-    boolean hasItsTime = place.isFolder() && from.object().version().equals(to.object().version());
-    return hasItsTime
-        ? from.fate() != Fate.GONE || !expired.has(from.name())
+    return place.isFolder()
+        ? from.object().version().equals(to.object().version())
+            && (from.fate() != Fate.GONE || !expired.has(from.name()))
         : to.hasNameOf(from) && !expired.has(from.name());
   }
 

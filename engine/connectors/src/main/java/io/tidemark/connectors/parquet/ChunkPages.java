@@ -49,6 +49,10 @@ final class ChunkPages extends InputStream {
     end = position + chunk.getTotalSize();
   }
 
+  String writer() {
+    return file.writer();
+  }
+
   /** Reads the next header. Its page must then be unpacked or skipped. */
   PageHeader next() throws IOException {
     endStream();

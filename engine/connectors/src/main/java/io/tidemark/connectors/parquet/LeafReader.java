@@ -70,7 +70,7 @@ final class LeafReader {
     this.memory = memory;
     entriesLeft = chunk.getValueCount();
     isNested = column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0;
-    stated = new StatedValues(chunk, isNested);
+    stated = new StatedValues(chunk, isNested, pages.writer());
     values = PageValues.vectorFor(column);
     int capacity = (int) Math.min(entriesLeft, BLOCK_ENTRIES);
     // The levels, the indexes, the values and a few slices of them.

@@ -71,11 +71,12 @@ public enum PageCompression {
             }
           }
           case ZSTD -> Zstd.decompressByteArray(to, at, size, from, start, length);
-          case LZ4_RAW ->
-              LZ4Factory.fastestInstance()
-                  .safeDecompressor()
-                  .decompress(from, start, length, to, at, size);
-          case LZ4 -> unframe(from, packed, to, at, at + size) - at;
+          case LZ4_RAW, LZ4 ->
+              codec == CompressionCodecName.LZ4 && isFramed(packed, size)
+                  ? unframe(from, packed, to, at, at + size) - at
+                  : LZ4Factory.fastestInstance()
+                      .safeDecompressor()
+                      .decompress(from, start, length, to, at, size);
           default -> throw new IOException("it is compressed with " + codec);
         };
     if (filled != size) {
@@ -95,6 +96,15 @@ public enum PageCompression {
       case ZSTD -> new ZstdInputStream(packed);
       default -> packed;
     };
+  }
+
+  /**
+   * Under the same name, fastparquet writes a bare block. That begins with a count of literals,
+   * which would be a length of over 256 MB.
+   */
+  private static boolean isFramed(ByteBuffer packed, int size) {
+    return packed.remaining() >= Integer.BYTES
+        && Integer.toUnsignedLong(packed.getInt(packed.position())) <= size;
   }
 
   /** Hadoop, and so Spark, puts lengths before LZ4's blocks. Returns where the bytes end. */

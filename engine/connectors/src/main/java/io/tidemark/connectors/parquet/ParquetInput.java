@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -37,7 +38,10 @@ public final class ParquetInput {
     this.store = store;
     this.object = object;
     this.url = url;
-    whole = object.bytes() <= SMALL_BYTES ? store.read(object.name(), 0, SMALL_BYTES + 1) : null;
+    whole =
+        object.bytes() <= SMALL_BYTES
+            ? fetch(() -> store.read(object.name(), 0, SMALL_BYTES + 1))
+            : null;
     if (whole != null && whole.length != object.bytes()) {
       throw ObjectStoreFailure.changed(url, "size is another", "" + object.bytes());
     }
@@ -147,8 +151,17 @@ public final class ParquetInput {
 
   byte[] read(long offset, int length) {
     return whole == null
-        ? store.read(object, offset, length)
+        ? fetch(() -> store.read(object, offset, length))
         : Arrays.copyOfRange(whole, (int) offset, (int) offset + length);
+  }
+
+  /** Whatever a store throws says nothing of the file's bytes. */
+  private static byte[] fetch(Supplier<byte[]> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      throw ObjectStoreFailure.of(e);
+    }
   }
 
   private byte[] readEnd(int length) {

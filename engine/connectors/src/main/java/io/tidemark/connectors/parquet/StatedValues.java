@@ -19,10 +19,14 @@ final class StatedValues {
 
   private long nulls;
 
-  StatedValues(ColumnChunkMetaData chunk, boolean isNested) {
+  /** Polars miscounts NULLs, and leaves the pages that have a NaN out of a column's bounds. */
+  private final boolean isByPolars;
+
+  StatedValues(ColumnChunkMetaData chunk, boolean isNested, String writer) {
+    isByPolars = writer.startsWith("Polars");
     this.chunk = chunk;
     stated = chunk.getStatistics();
-    countsNulls = !isNested && stated.isNumNullsSet();
+    countsNulls = !isNested && !isByPolars && stated.isNumNullsSet();
   }
 
   /** Says that some pages will not be checked. */
@@ -47,8 +51,9 @@ final class StatedValues {
         && stated.genericGetMax() instanceof Number greatest)) {
       return true;
     } else if (least instanceof Double || least instanceof Float) {
-      return areWithin(
-          values, count, least instanceof Float, least.doubleValue(), greatest.doubleValue());
+      return isByPolars
+          || areWithin(
+              values, count, least instanceof Float, least.doubleValue(), greatest.doubleValue());
     }
     // Distances from the least value are unsigned, whether the numbers are or not.
     long from = least.longValue() + Long.MIN_VALUE;

@@ -6,6 +6,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,16 +55,17 @@ public record ValueRanges(ImmutableLongArray triples) {
     SqlType.Kind kind = columns.shape.columns().get(column).type().kind();
     LongSummaryStatistics range = new LongSummaryStatistics();
     if (value.isNull(0)) {
-      return null;
+      // It equals no value, and a field has a range only if it has no NULL.
+      range.accept(Long.MIN_VALUE);
     } else if (value instanceof LongVector number) {
       range.accept(number.values[0]);
-    } else if (value instanceof BytesVector text
-        && (kind == SqlType.Kind.TEXT || kind == SqlType.Kind.VARCHAR)) {
-      // No field of text has a range, so this only meets other folders'.
-      range.accept(
-          Hashing.farmHashFingerprint64()
-              .hashBytes(text.data, text.starts[0], text.lengths[0])
-              .asLong());
+    } else if (kind == SqlType.Kind.TEXT
+        || kind == SqlType.Kind.VARCHAR
+        || kind == SqlType.Kind.UUID) {
+      // No field of these types has a range, so this only meets other folders'.
+      BytesVector text = new BytesVector();
+      TextFormat.format(columns.shape.columns().get(column).type(), value, 0, text);
+      range.accept(Hashing.farmHashFingerprint64().hashBytes(text.bytes(0)).asLong());
     }
     return range.getCount() == 0 ? null : range;
   }

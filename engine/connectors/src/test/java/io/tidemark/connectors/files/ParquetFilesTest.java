@@ -12,11 +12,14 @@ import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
 import io.tidemark.connectors.parquet.PagesTooLarge;
+import io.tidemark.connectors.parquet.ParquetFooter;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.ParquetOutput;
 import io.tidemark.connectors.parquet.RowShape;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.source.FileCopies;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.MemoryPool;
@@ -24,6 +27,9 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -34,6 +40,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -143,6 +152,52 @@ class ParquetFilesTest {
     assertThat(read())
         .map(row -> row.replaceAll(".*(\\{.*}).*", "$1"))
         .containsExactly("{1,2}", "{}", "{3}");
+  }
+
+  @Test
+  void whatPolarsStatesWronglyIsNoDamage() throws IOException {
+    try (FileCopies.Output out =
+        copies.write(FILE, List.of(new Column("id", SqlType.DOUBLE)), _ -> {})) {
+      out.add(new Batch(new Vector[] {TextFormat.parse(SqlType.DOUBLE, "7")}, 1));
+      out.finish();
+    }
+    byte[] file = requireNonNull(store.objects.get("0.parquet"));
+    int start = file.length - ParquetFooter.lengthIn(file);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, file.length));
+    byte[] bound = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putDouble(3).array();
+    footer
+        .row_groups
+        .getFirst()
+        .columns
+        .getFirst()
+        .meta_data
+        .setStatistics(new Statistics().setNull_count(2).setMin_value(bound).setMax_value(bound));
+
+    putWithFooter(file, start, footer);
+    assertThatThrownBy(this::read).hasMessageContaining("is damaged");
+    putWithFooter(file, start, footer.setCreated_by("Polars"));
+    assertThat(read()).singleElement().asString().contains("7");
+  }
+
+  private void putWithFooter(byte[] file, int start, FileMetaData footer) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(file, 0, start);
+    Util.writeFileMetaData(footer, bytes);
+    bytes.write(
+        ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(bytes.size() - start).array());
+    bytes.write(file, 0, 4);
+    store.objects.put("0.parquet", bytes.toByteArray());
+  }
+
+  @Test
+  void aBugInAStoreIsNoDamageOfAFile() {
+    var _ = write(1);
+    FileFolder folder = new FileFolder(FilePlace.of("test", FILE), store);
+    ObjectStore.Version object = folder.listWhole().getFirst();
+    store.bug = new NullPointerException("a key is blank");
+
+    assertThatThrownBy(() -> folder.open(object, _ -> {}))
+        .isInstanceOfSatisfying(ObjectStoreFailure.class, e -> assertThat(e.isLoss()).isFalse());
   }
 
   @Test

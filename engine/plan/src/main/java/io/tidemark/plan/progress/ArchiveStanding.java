@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param optionsHash that of the source's options in the order that it answers
  * @param isClaimed whether it has found the archive begun
  * @param refusal why it may not write there, if that is somebody else's right
+ * @param keptSinceMillis the {@code agreedMillis} of an order since which it has let nothing expire
+ *     that its extents have, or 0
  */
 public record ArchiveStanding(
     RelationId source,
@@ -17,7 +19,8 @@ public record ArchiveStanding(
     boolean isClaimed,
     @Nullable String refusal,
     List<Extent> extents,
-    @Nullable Trouble trouble) {
+    @Nullable Trouble trouble,
+    long keptSinceMillis) {
   /**
    * The offsets of a partition, from {@code first} up to {@code next}, that it has without a hole.
    *

@@ -134,6 +134,22 @@ class ArchivedPastTest {
   }
 
   @Test
+  void aSourceWithoutViewsTakesAnArchiveOfWhatIsLeft() throws Exception {
+    rig.createTopic("viewless", 1);
+    rig.produce("viewless", 1, 0, 10);
+    run(sql, rig.source("viewless", "id bigint", "format = 'json'"));
+    await(sql, "SELECT next_offset FROM tidemark.source_offsets WHERE source = 'viewless'", "0");
+    rig.kafka.expire("viewless", 5);
+    run(sql, "ALTER SOURCE viewless SET (%s)".formatted(archiveOf("viewless")));
+    awaitArchived(sql, "viewless", 10);
+    rig.expire("viewless", 1);
+
+    assertFails(sql, SUM.formatted("whole", "viewless"), "55000", "is gone");
+    run(sql, SUM.formatted("viewless_sum WITH (history = 'available')", "viewless"));
+    assertThat(run(sql, "TABLE viewless_sum")).isEqualTo("35");
+  }
+
+  @Test
   void aBackfillKnowsOfARenameThatTheRegistryHasLost() throws Exception {
     String first = recordOf("{'name': 'cents', 'type': 'long'}");
     String renaming = recordOf("{'name': 'id', 'type': 'long', 'aliases': ['cents']}");

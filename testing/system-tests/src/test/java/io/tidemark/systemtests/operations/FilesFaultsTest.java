@@ -117,6 +117,35 @@ class FilesFaultsTest {
     }
   }
 
+  @Test
+  void aRestoreGivesItsKeyToASourceOfFilesWhoseListingHasAnyName() throws Exception {
+    LocalCluster.Options one = LocalCluster.Options.SMALL.withNodes(1);
+    try (S3Server s3 = new S3Server(dir.resolve("s3"))) {
+      ObjectStore lake =
+          ObjectStores.of(ObjectStores.optionsFor("s3://backups/lake", s3.environment()));
+      String store = S3Server.options("127.0.0.1:" + s3.port());
+      upload(lake, "a b+c%41/0.parquet", 0, 10);
+      assertThat(lake.create("notes\1.txt", new byte[1])).isTrue();
+      try (LocalCluster original = LocalCluster.start(dir.resolve("original"), one);
+          Connection sql = original.connect(0)) {
+        run(
+            sql,
+            "CREATE SOURCE old (id bigint) WITH (connector = 'files', url = 's3://backups/lake/', format = 'parquet', %s)"
+                .formatted(store));
+        run(sql, totals("totals", "old"));
+        run(sql, "CREATE BACKUP b WITH (url = 's3://backups/shop', %s)".formatted(store));
+        await(sql, "SELECT newest_epoch > 0 FROM tidemark.backups", "t");
+      }
+      try (LocalCluster copy =
+              LocalCluster.start(
+                  dir.resolve("copy"), one, s3.environment(), "--restore=s3://backups/shop");
+          Connection sql = copy.connect(0)) {
+        run(sql, totals("again", "old"));
+        assertThat(run(sql, "TABLE again")).isEqualTo(totalsOf(10));
+      }
+    }
+  }
+
   private void upload(ObjectStore lake, String name, long from, long to) throws Exception {
     assertThat(lake.create(name, Files.readAllBytes(writeIds(dir.resolve("upload"), from, to))))
         .isTrue();

@@ -18,6 +18,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -138,13 +140,15 @@ class RewrittenFilesTest {
   @Test
   void aCopyIsRefusedUntilItsOriginalGoesOrTheUserWantsBoth() throws Exception {
     Path folder = begin("copied");
-    Path moved = Files.createDirectory(folder.resolve("done")).resolve("0.parquet");
-    Files.copy(folder.resolve("old/0.parquet"), moved);
-    assertRefused("copied", "done/0.parquet may be a copy of");
+    Files.copy(
+        folder.resolve("old/0.parquet"),
+        folder.resolve("moved.parquet"),
+        StandardCopyOption.COPY_ATTRIBUTES);
+    assertRefused("copied", "moved.parquet may be a copy of");
     Files.delete(folder.resolve("old/0.parquet"));
     assertBothCount("copied", 200);
 
-    Files.copy(moved, folder.resolve("twin.parquet"));
+    Files.copy(folder.resolve("moved.parquet"), folder.resolve("twin.parquet"));
     run(sql, source("unread", "id bigint", folder));
     assertRefused("unread", "twin.parquet may be a copy of");
     run(sql, "ALTER SOURCE copied SET (distinct_files = 'twin.parquet')");
@@ -285,7 +289,7 @@ class RewrittenFilesTest {
   @ParameterizedTest
   @CsvSource({
     "dated, fees-01.parquet, fees-02.parquet, ''",
-    "foldered, 01/fees.parquet, 02/fees.parquet, ''",
+    "foldered, mon/fees.parquet, tue/fees.parquet, ''",
     "declared, mon/fees.parquet, tue/fees.parquet, *"
   })
   void theNextDaysFileIsNoMoveThoughItHasTheSameContents(
@@ -391,6 +395,20 @@ class RewrittenFilesTest {
 
     assertThat(run(sql, "TABLE narrowly")).isEqualTo("ab |5000000005");
     assertThat(run(sql, "TABLE widely")).isEqualTo("ab |5000000005");
+  }
+
+  @Test
+  void foldersOfUuidsAndOfNullTellFilesApartToo() throws Exception {
+    Path folder = dir.resolve("tenants");
+    Path last = folder;
+    for (Object tenant : List.of("__HIVE_DEFAULT_PARTITION__", new UUID(0, 1), new UUID(0, 2))) {
+      last = writeIds(folder.resolve("tenant=%s/0.parquet".formatted(tenant)), 0, 10);
+    }
+    run(sql, source("tenants", "id bigint, tenant uuid", folder));
+    run(sql, totals("tenants_totals", "tenants"));
+    Files.delete(last);
+    look("tenants");
+    assertThat(run(sql, "TABLE tenants_totals")).startsWith("30 ");
   }
 
   /** Makes a source of two files, and its view. */
