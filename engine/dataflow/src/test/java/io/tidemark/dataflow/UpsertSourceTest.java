@@ -169,7 +169,7 @@ class UpsertSourceTest {
         .isInstanceOfSatisfying(
             ViewFailure.class, e -> assertThat(e.kind()).isEqualTo(FailureCause.KEY_MOVED))
         .hasMessageEndingWith(
-            "ALTER SOURCE \"order\" SET (key_order = 'record_time'); ALTER SOURCE \"order\" RESUME");
+            "ALTER SOURCE <name> SET (key_order = 'record_time'); ALTER SOURCE <name> RESUME");
   }
 
   @Test

@@ -107,6 +107,25 @@ class RetentionTest {
   }
 
   @Test
+  void aRefusedReplacementIsNotInTheWayOfTheNextTransaction() throws Exception {
+    sales("refused");
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW refused_total AS SELECT %s FROM refused";
+    run(view.formatted("sum(amount)"));
+    kafka.expire("refused", 2);
+
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      for (int round = 0; round < 10; round++) {
+        assertThatThrownBy(() -> statement.execute(view.formatted("max(amount)")))
+            .isInstanceOfSatisfying(
+                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
+        statement.execute("BEGIN; ALTER MATERIALIZED VIEW refused_total RENAME TO old; ROLLBACK");
+      }
+    }
+    assertThat(rows("TABLE refused_total")).containsExactly("1000");
+  }
+
+  @Test
   void aViewThatStartedLateIsReplacedFromItsOwnStartAlsoAfterARestore(@TempDir Path backup)
       throws Exception {
     sales("b");
