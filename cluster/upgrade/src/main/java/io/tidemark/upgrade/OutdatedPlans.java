@@ -60,6 +60,16 @@ final class OutdatedPlans {
         .filter(_ -> StoredTexts.mayMeanOtherCalls(text, afterBuildOf(text).orElse(stored)));
   }
 
+  /** Judges the names of columns after a schema, and of functions before {@code pg_catalog}. */
+  Optional<Defect> inNamesOf(Relation relation) {
+    return relation instanceof Relation.Derived text
+            && !text.qualifiedName().isInSystemSchema()
+            && !(text instanceof Relation.View view && !view.isMaterialized())
+            && StoredTexts.hasMisreadName(text, afterBuildOf(text).orElse(stored))
+        ? Optional.of(Defect.OTHER_MEANING)
+        : Optional.empty();
+  }
+
   private static boolean callsFunction(Relation relation, Catalog catalog) {
     return relation.dependencies().stream()
         .flatMap(id -> catalog.find(id).stream())

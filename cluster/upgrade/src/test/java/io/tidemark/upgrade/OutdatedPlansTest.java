@@ -120,6 +120,23 @@ class OutdatedPlansTest {
   }
 
   @Test
+  void aTextIsMarkedOnlyIfAnAliasHadTakenANameWithASchema() {
+    String query =
+        "AS SELECT id FROM orders WHERE EXISTS (SELECT FROM done AS %s WHERE id = public.orders.id)";
+    OldCluster cluster =
+        new OldCluster()
+            .under(6)
+            .run("CREATE TABLE orders (id int)")
+            .run("CREATE TABLE done (id int)")
+            .run("CREATE MATERIALIZED VIEW taken " + query.formatted("orders"))
+            .run("CREATE VIEW plain " + query.formatted("orders"))
+            .run("CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM plain")
+            .run("CREATE MATERIALIZED VIEW apart " + query.formatted("d"));
+
+    assertThat(OldCluster.spoiledIn(cluster.judged())).containsExactly("taken", "plain", "above");
+  }
+
+  @Test
   void aPlainViewIsMarkedIfTheOverloadThatFitsHasBeenReplacedSince() {
     OldCluster cluster =
         widened(

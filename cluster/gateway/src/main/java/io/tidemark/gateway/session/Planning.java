@@ -2,6 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import io.tidemark.plan.catalog.WrittenArgument;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -48,7 +50,7 @@ public final class Planning implements AutoCloseable {
   private @Nullable SqlText executedText;
 
   /** Those of an EXECUTE. */
-  private @Nullable List<@Nullable String> arguments;
+  private @Nullable List<WrittenArgument> arguments;
 
   private Snapshot.@Nullable Hold hold;
   private @Nullable Allowance textMemory;
@@ -136,7 +138,9 @@ public final class Planning implements AutoCloseable {
     }
     lockedNanos = OptionalLong.empty();
     if (arguments != null && !requireNonNull(plan).isCompletedExceptionally()) {
-      constants = plan().readConstants(arguments, zone());
+      List<@Nullable String> texts = new ArrayList<>();
+      arguments.forEach(each -> texts.add(each.as(plan().parameterTypes().get(texts.size()))));
+      constants = plan().readConstants(texts, zone());
       return true;
     }
     List<String> lifted = text.constants();

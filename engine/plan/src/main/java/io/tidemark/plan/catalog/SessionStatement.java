@@ -46,7 +46,7 @@ public sealed interface SessionStatement extends Statement {
       implements SessionStatement {}
 
   /** EXECUTE, with the texts of its arguments. */
-  record Execute(String name, List<@Nullable String> arguments) implements SessionStatement {}
+  record Execute(String name, List<WrittenArgument> arguments) implements SessionStatement {}
 
   /** DEALLOCATE one prepared statement, or with a null name all. */
   record Deallocate(@Nullable String name) implements SessionStatement {}

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.sql.grammar.SqlParser.AliasContext;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -64,31 +65,16 @@ public record CurrentText(
         Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName).stream()
             .map(QualifiedNameContext.class::cast)
             .toList();
-    Map<Integer, TextEdit> edits = new TreeMap<>();
-    Set<String> aliased = new HashSet<>();
+    ItemNames items =
+        new ItemNames(part, written -> inputOf(written).map(input -> input.name().schema()).orElse(null));
+    List<TextEdit> all = new ArrayList<>();
     for (QualifiedNameContext written : names) {
-      inputOf(written)
-          .filter(_ -> !isCommonTable(written))
-          .flatMap(input -> replacement(written, input, couldRead))
-          .or(() -> shadowedBuiltIn(written))
-          .ifPresent(edit -> {
-            edits.put(edit.start(), edit);
-            if (!(written.getParent() instanceof FunctionNameContext)
-                && !edit.text().equals(full(inputOf(written).orElseThrow().name()))) {
-              aliased.add(Names.parts(written).getLast());
-            }
-          });
+      all.addAll(
+          inputOf(written)
+              .map(input -> replacement(written, input, couldRead, items))
+              .orElseGet(() -> shadowedBuiltIn(written).stream().toList()));
     }
-    for (QualifiedNameContext written : names) {
-      tableAfterSchema(written)
-          .filter(table -> aliased.contains(table.getText()))
-          .ifPresent(table ->
-              edits.put(
-                  written.getStart().getStartIndex(),
-                  new TextEdit(
-                      written.getStart(), table.getStop(), Identifiers.quoted(table.getText()))));
-    }
-    List<TextEdit> all = new ArrayList<>(edits.values());
+    names.forEach(written -> items.qualifierOf(written, calls).ifPresent(all::add));
     names.forEach(written -> all.addAll(castsAgainstOverloads(written)));
     all.addAll(others);
     return TextEdit.apply(all, part, source);
@@ -138,15 +124,16 @@ public record CurrentText(
     return false;
   }
 
-  /** Returns the table in {@code schema.table.column}, which an alias would hide. */
-  private static Optional<LabelContext> tableAfterSchema(QualifiedNameContext written) {
-    int index =
-        switch (written.getParent()) {
-          case ColumnContext _ -> written.label().size() - 2;
-          case TargetContext _, WholeRowContext _ -> written.label().size() - 1;
-          default -> -1;
-        };
-    return index < 0 ? Optional.empty() : Optional.of(written.label(index));
+  /** Returns whether a name in FROM is hidden by an alias. */
+  static boolean hasAlias(QualifiedNameContext written) {
+    return itemOf(written).map(item -> item.getRuleContext(AliasContext.class, 0)).isPresent();
+  }
+
+  /** Returns the item of FROM that has the rows of a relation, if a name stands for such a one. */
+  private static Optional<ParserRuleContext> itemOf(QualifiedNameContext written) {
+    return written.getParent() instanceof NamedTableContext table
+        ? Optional.of(table)
+        : windowsOver(written);
   }
 
   private Optional<Definition.Input> inputOf(QualifiedNameContext written) {
@@ -154,7 +141,7 @@ public record CurrentText(
     boolean isCall = place instanceof FunctionNameContext;
     if (isCall && calls.of(written).isPresent()) {
       return calls.of(written).map(WrittenCalls.Callee::function).flatMap(definition::input);
-    } else if (!(isCall
+    } else if (isCommonTable(written) || !(isCall
         || place instanceof NamedTableContext
         || place instanceof TableTermContext
         || isWindowedTable(written))) {
@@ -172,19 +159,17 @@ public record CurrentText(
   }
 
   /** Returns what must stand in place of a name, if that would not mean the same. */
-  private Optional<TextEdit> replacement(
-      QualifiedNameContext written, Definition.Input input, Predicate<String> couldRead) {
+  private List<TextEdit> replacement(
+      QualifiedNameContext written, Definition.Input input, Predicate<String> couldRead, ItemNames items) {
     Relation relation = catalog.find(input.relation()).orElse(null);
     if (relation == null || relation.qualifiedName().schema().equals(QualifiedName.PG_CATALOG)) {
-      return Optional.empty();
+      return List.of();
     }
     String own = Names.parts(written).getLast();
     boolean isCall = relation instanceof Relation.SqlFunction;
     QualifiedName now = isCall ? relation.qualifiedName().sibling(own) : relation.qualifiedName();
-    String alias =
-        written.getParent() instanceof NamedTableContext table && table.alias() == null
-            ? " AS " + Identifiers.quoted(own)
-            : "";
+    WrittenCalls.Item item = new WrittenCalls.Item(input.name().schema(), own);
+    Optional<ParserRuleContext> bare = itemOf(written).filter(_ -> !hasAlias(written));
     List<String> present = relation.columns().stream().map(Column::name).toList();
     List<String> seen =
         input.columns().stream().map(Column::name).filter(present::contains).toList();
@@ -193,26 +178,41 @@ public record CurrentText(
       String list = seen.stream().map(Identifiers::quoted).collect(Collectors.joining(", "));
       String asSeen = "SELECT %s FROM %s".formatted(list, full(now));
       if (written.getParent() instanceof TableTermContext term) {
-        return Optional.of(new TextEdit(term, asSeen));
+        return List.of(new TextEdit(term, asSeen));
       }
       if (written.getParent() instanceof NamedTableContext table) {
-        return Optional.of(
-            new TextEdit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
+        String alias = bare.map(_ -> " AS " + Identifiers.quoted(items.aliasOf(item))).orElse("");
+        return List.of(new TextEdit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
       }
     }
-    boolean meansTheSame =
-        Names.meanings(written, path).stream()
-            .filter(name ->
-                isCall
-                    ? catalog
-                        .functionsNamed(own)
-                        .anyMatch(each -> each.qualifiedName().schema().equals(name.schema()))
-                    : catalog.find(name).isPresent())
-            .limit(1)
-            .anyMatch(now::equals);
-    return meansTheSame
-        ? Optional.empty()
-        : Optional.of(new TextEdit(written, full(now) + (now.name().equals(own) ? "" : alias)));
+    List<TextEdit> edits = new ArrayList<>();
+    if (!isFoundAs(written, now, isCall)) {
+      edits.add(new TextEdit(written, full(now)));
+    }
+    if (bare.isPresent()
+        && !now.equals(new QualifiedName(input.name().schema(), own))
+        && !items.aliasOf(item).equals(now.name())) {
+      int end = bare.get().getStop().getStopIndex() + 1;
+      edits.add(new TextEdit(end, end, " AS " + Identifiers.quoted(items.aliasOf(item))));
+    }
+    return edits;
+  }
+
+  /** Returns whether a name means a certain relation or function under the path. */
+  private boolean isFoundAs(QualifiedNameContext written, QualifiedName now, boolean isCall) {
+    if (isCall && written.label().isEmpty() && !Names.beforeCatalog(definition.path()).isEmpty()) {
+      // It may have hidden a built-in function, which would hide it under another path.
+      return false;
+    }
+    return Names.meanings(written, path).stream()
+        .filter(name ->
+            isCall
+                ? catalog
+                    .functionsNamed(now.name())
+                    .anyMatch(each -> each.qualifiedName().schema().equals(name.schema()))
+                : catalog.find(name).isPresent())
+        .limit(1)
+        .anyMatch(now::equals);
   }
 
   /** Keeps a function that has been created since from capturing the call of a built-in one. */
@@ -220,15 +220,18 @@ public record CurrentText(
     String name = written.getText();
     return written.getParent() instanceof FunctionNameContext
             && written.label().isEmpty()
-            && inputOf(written).isEmpty()
             && catalog.functionsNamed(name).findAny().isPresent()
         ? Optional.of(
             new TextEdit(written, full(new QualifiedName(QualifiedName.PG_CATALOG, name))))
         : Optional.empty();
   }
 
-  /** Returns whether a name is the whole first argument of {@code tumble} or {@code hop}. */
-  private static boolean isWindowedTable(QualifiedNameContext written) {
+  static boolean isWindowedTable(QualifiedNameContext written) {
+    return windowsOver(written).isPresent();
+  }
+
+  /** Returns the call of {@code tumble} or {@code hop} whose whole first argument is a name. */
+  private static Optional<ParserRuleContext> windowsOver(QualifiedNameContext written) {
     ParserRuleContext argument = written;
     while (argument.getParent().getChildCount() == 1) {
       argument = argument.getParent();
@@ -236,6 +239,6 @@ public record CurrentText(
     return argument.getParent().getParent() instanceof TableFunctionContext call
         && call.functionName().getText().matches("tumble|hop")
         && call.expressions() != null
-        && call.expressions().expression(0).equals(argument);
+        && call.expressions().expression(0).equals(argument) ? Optional.of(call) : Optional.empty();
   }
 }

@@ -48,6 +48,7 @@ public final class Inputs {
   private boolean hasCalled;
   private boolean hasGroupingSets;
   private boolean showsFirstTypes;
+  private boolean hasMisreadName;
 
   Inputs(@Nullable Definition earlier, Zone zone, List<String> path) {
     this.path = path;
@@ -161,6 +162,15 @@ public final class Inputs {
     if (marked != null) {
       throw Defect.refusalOf(marked);
     }
+  }
+
+  /** Notes a name to which releases up to 0.6.0 gave another meaning. */
+  public void noteMisreadName() {
+    hasMisreadName = true;
+  }
+
+  public boolean hasMisreadName() {
+    return hasMisreadName;
   }
 
   /** A call, by all that decides which function it means. */

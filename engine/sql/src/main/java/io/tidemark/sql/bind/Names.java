@@ -53,6 +53,11 @@ public final class Names {
         : List.of(relation(name));
   }
 
+  /** Returns the schemas whose functions hide built-in ones, since a path names them before those. */
+  public static List<String> beforeCatalog(List<String> path) {
+    return path.subList(0, Math.max(0, path.indexOf(QualifiedName.PG_CATALOG)));
+  }
+
   /** Returns the positions of the named columns of a relation, or of all for no list. */
   public static List<Integer> positions(Relation relation, @Nullable NameListContext list) {
     if (list == null) {

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import java.util.function.Predicate;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.types.SqlState;
@@ -39,8 +40,8 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
         List.of(new Table(tables.getFirst().name(), columns, List.of(), true, null)), columns);
   }
 
-  /** Returns the names of one relation without an alias. */
-  public Namespace inSchema(String schema) {
+  /** Returns the names of one item, which has a schema if it is a relation without an alias. */
+  public Namespace inSchema(@Nullable String schema) {
     Table own = tables.getFirst();
     return new Namespace(
         List.of(new Table(own.name(), columns, own.primaryKey(), false, schema)), columns);
@@ -83,13 +84,8 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
     return outputs.stream().filter(output -> output.value().equals(column)).map(OutputColumn::name);
   }
 
-  Optional<Table> table(String name, @Nullable String schema) {
-    List<Table> found =
-        tables.stream()
-            .filter(table ->
-                table.name().equals(name)
-                    && (schema == null || table.schema() == null || schema.equals(table.schema())))
-            .toList();
+  Optional<Table> table(String name, Predicate<Table> fits) {
+    List<Table> found = tables.stream().filter(table -> table.name().equals(name)).filter(fits).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", name);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import java.util.function.Predicate;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.types.SqlException;
@@ -30,16 +31,8 @@ public record Scope(
     return outwards().filter(scope -> scope.commonTables.containsKey(commonTable)).findFirst();
   }
 
-  public Expr column(List<String> parts) {
-    String name = parts.getLast();
-    if (parts.size() > 1) {
-      Namespace.Table table = table(parts.subList(0, parts.size() - 1));
-      return Namespace.find(table.columns(), name)
-          .orElseThrow(() ->
-              Errors.of(
-                  SqlState.UNDEFINED_COLUMN, "column %s.%s does not exist", table.name(), name))
-          .value();
-    }
+  /** Finds a column by its bare name. */
+  Expr column(String name) {
     return outwards()
         .flatMap(scope -> Namespace.find(scope.names.columns(), name).stream())
         .findFirst()
@@ -51,23 +44,13 @@ public record Scope(
         .value();
   }
 
-  /** Finds a table by its name or alias, which may follow its schema. */
-  public Namespace.Table table(List<String> parts) {
-    List<String> outer = parts.subList(0, parts.size() - 1);
-    return outwards()
-        .flatMap(scope ->
-            scope.names.table(parts.getLast(), outer.isEmpty() ? null : outer.getLast()).stream())
-        .findFirst()
-        .filter(_ -> outer.size() < 2 || outer.equals(List.of("tidemark", outer.getLast())))
-        .orElseThrow(() ->
-            Errors.of(
-                SqlState.UNDEFINED_TABLE,
-                "missing FROM-clause entry for table \"%s\"",
-                parts.getLast()));
+  /** Finds the nearest table of a name that passes a test. */
+  Optional<Namespace.Table> table(String name, Predicate<Namespace.Table> fits) {
+    return outwards().flatMap(scope -> scope.names.table(name, fits).stream()).findFirst();
   }
 
   private Optional<Namespace.Table> findTable(String name) {
-    return outwards().flatMap(scope -> scope.names.table(name, null).stream()).findFirst();
+    return table(name, _ -> true);
   }
 
   private Stream<Scope> outwards() {

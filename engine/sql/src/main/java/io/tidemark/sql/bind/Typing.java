@@ -75,6 +75,13 @@ public final class Typing {
     return value;
   }
 
+  /** Notes that the operand of BETWEEN or IN has just been compared with some of the others. */
+  public void noteComparison(Expr operand, List<? extends ParserRuleContext> others) {
+    if (times != null && !inputs.isInsideView()) {
+      times.noteComparison(operand, others);
+    }
+  }
+
   public Expr parameter(String token) {
     return parameters.reference(token);
   }

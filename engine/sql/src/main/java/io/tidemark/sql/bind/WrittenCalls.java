@@ -17,10 +17,18 @@ import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Which function each call of a text means. Its name does not tell, where there are overloads. */
+/**
+ * Which function each call of a text means, and which item of FROM each qualifier. Their names do
+ * not tell, where there are overloads or namesakes.
+ */
 public final class WrittenCalls {
   /** By the place of the name in the text. */
   private final Map<Integer, Callee> callees = new HashMap<>();
+
+  private final Map<Integer, Item> items = new HashMap<>();
+
+  /** An item of FROM. It has a schema if it is a relation without an alias. */
+  record Item(@Nullable String schema, String name) {}
 
   /**
    * What a call means.
@@ -55,6 +63,14 @@ public final class WrittenCalls {
     return requireNonNullElse(type.element(), type).isPadded()
         ? "bpchar" + (type.element() == null ? "" : "[]")
         : TypeNames.of(type);
+  }
+
+  void noteItem(ParserRuleContext reference, Namespace.Table table) {
+    items.put(reference.getStart().getStartIndex(), new Item(table.schema(), table.name()));
+  }
+
+  Optional<Item> itemOf(ParserRuleContext reference) {
+    return Optional.ofNullable(items.get(reference.getStart().getStartIndex()));
   }
 
   Optional<Callee> of(ParserRuleContext name) {

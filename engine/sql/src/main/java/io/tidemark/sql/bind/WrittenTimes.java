@@ -3,6 +3,7 @@ package io.tidemark.sql.bind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.Function;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.grammar.SqlParser.BetweenContext;
 import io.tidemark.sql.grammar.SqlParser.InContext;
@@ -46,6 +47,11 @@ public final class WrittenTimes {
   /** Strings that were read as something else than a time. */
   private final Set<Token> others = new HashSet<>();
 
+  /** For each bound of BETWEEN and item of IN, what the string before those was read as. */
+  private final Map<ParserRuleContext, SqlType> readings = new HashMap<>();
+
+  private final Set<Token> operands = new HashSet<>();
+  private final Map<Token, SqlType> lastReadings = new HashMap<>();
   private boolean usesZone;
 
   /**
@@ -78,6 +84,9 @@ public final class WrittenTimes {
 
   void noteReading(Expr value, SqlType type) {
     Constant constant = byValue.get(value);
+    if (constant != null) {
+      lastReadings.put(constant.string, type);
+    }
     if (constant == null) {
       // It may stand in a function's quoted body, which is read in its caller's zone.
       usesZone |= kindOf(type) == Kind.TIMESTAMPTZ && !value.equals(Exprs.nullOf(SqlType.UNKNOWN));
@@ -86,6 +95,14 @@ public final class WrittenTimes {
       constant.types.sort(Comparator.comparingInt(each -> TIMES.indexOf(kindOf(each))));
     } else {
       others.add(constant.string);
+    }
+  }
+
+  void noteComparison(Expr operand, List<? extends ParserRuleContext> beside) {
+    Constant constant = byValue.get(operand);
+    if (constant != null) {
+      operands.add(constant.string);
+      beside.forEach(each -> readings.put(each, lastReadings.getOrDefault(constant.string, SqlType.TEXT)));
     }
   }
 
@@ -109,20 +126,21 @@ public final class WrittenTimes {
             return fixing(each);
           }
           return isComparedAsText(each)
-              ? refusing(each)
-              : new TextEdit(
-                  each.term,
-                  "CAST(%s::text AS %s)"
-                      .formatted(
-                          TextEdit.literal(each.string.getText()), TypeNames.declared(type)));
+              ? splitting(each, as -> kindOf(as) == Kind.TIMESTAMPTZ ? floating(each, as) : fixed(each, as))
+              : new TextEdit(each.term, floating(each, type));
         })
         .toList();
+  }
+
+  private static String floating(Constant constant, SqlType type) {
+    return "CAST(%s::text AS %s)"
+        .formatted(TextEdit.literal(constant.string.getText()), TypeNames.declared(type));
   }
 
   private TextEdit fixing(Constant constant) {
     String form = fixed(constant);
     return isComparedAsText(constant) && !form.equals(constant.string.getText())
-        ? refusing(constant)
+        ? splitting(constant, type -> fixed(constant, type))
         : new TextEdit(constant.string, constant.string, TextEdit.literal(form));
   }
 
@@ -134,15 +152,33 @@ public final class WrittenTimes {
   }
 
   /**
-   * No one string can stand for a time in another form and for its own text. So a copy fails at a
-   * function that does not exist. With a cast alone it would take another string for a time too.
+   * No one string can stand for a time in another form and for its own text, so each comparison
+   * gets its own. If the string is only a part of the operand, a copy fails at a function that does
+   * not exist. With a cast alone it would take another string for a time too.
    */
-  private TextEdit refusing(Constant constant) {
-    return new TextEdit(
-        constant.term,
-        "\"also compared as text: write two comparisons\"(CAST(%s AS %s))"
-            .formatted(
-                TextEdit.literal(fixed(constant)), TypeNames.declared(constant.types.getFirst())));
+  private TextEdit splitting(Constant constant, Function<SqlType, String> asTime) {
+    if (!operands.contains(constant.string)) {
+      return new TextEdit(
+          constant.term,
+          "\"also compared as text: write two comparisons\"(%s)"
+              .formatted(fixed(constant, constant.types.getFirst())));
+    }
+    SplitComparisons single =
+        new SplitComparisons(other -> {
+          SqlType type = requireNonNull(readings.get(other));
+          return TIMES.contains(kindOf(type))
+              ? asTime.apply(Typing.withoutModifiers(type))
+              : TextEdit.literal(constant.string.getText());
+        });
+    ParserRuleContext test = constant.term;
+    while (!(test instanceof BetweenContext || test instanceof InContext)) {
+      test = test.getParent();
+    }
+    return test instanceof InContext in ? single.of(in) : single.of((BetweenContext) test);
+  }
+
+  private String fixed(Constant constant, SqlType type) {
+    return "CAST(%s AS %s)".formatted(TextEdit.literal(fixed(constant)), TypeNames.declared(type));
   }
 
   /** Of intervals, styles differ only in how far a leading minus reaches. */

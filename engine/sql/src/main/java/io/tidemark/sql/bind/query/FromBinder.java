@@ -133,8 +133,7 @@ final class FromBinder {
             LogicalNodes.extend(item.node(), copies),
             Namespace.of(
                 table.name(),
-                OutputColumn.withValues(table.columns(), values),
-                table.primaryKey()));
+                OutputColumn.withValues(table.columns(), values), table.primaryKey()).inSchema(table.schema()));
   }
 
   private Bound item(FromPrimaryContext primary) {
@@ -167,10 +166,13 @@ final class FromBinder {
   }
 
   private Bound windowed(TimeWindows windows, @Nullable AliasContext alias) {
-    BoundQuery rows = windows.over(named(windows.table(), null), queries);
+    Bound input = named(windows.table(), null);
+    Namespace.Table table = input.names().tables().getFirst();
+    BoundQuery rows = windows.over(input, queries);
     return new Bound(
         rows.node(),
-        namespace(Names.parts(windows.table()).getLast(), alias, rows.outputs(), List.of()));
+        namespace(table.name(), alias, rows.outputs(), List.of())
+            .inSchema(alias == null ? table.schema() : null));
   }
 
   private Bound function(TableFunctionContext call) {

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.bind.References;
 import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -53,7 +54,7 @@ final class TargetList {
         outputs.addAll(
             binding
                 .catalogTerms()
-                .ordinary(scope.table(Names.parts(target.qualifiedName())).columns()));
+                .ordinary(new References(binding, scope).columns(target.qualifiedName())));
       } else if (!hasTables) {
         throw Errors.syntax("SELECT * with no tables specified is not valid");
       } else {

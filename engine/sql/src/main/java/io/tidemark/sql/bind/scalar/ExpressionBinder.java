@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.bind.References;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -150,7 +151,7 @@ public final class ExpressionBinder {
     return switch (primary) {
       case LiteralContext literal -> bind(literal.constant());
       case ColumnContext column ->
-          binding.noteColumn(scope.column(Names.parts(column.qualifiedName())));
+          binding.noteColumn(new References(binding, scope).column(column.qualifiedName()));
       case WholeRowContext _ -> throw SqlException.unsupported("a whole-row reference");
       case IntervalLiteralContext interval -> interval(interval);
       case TypedLiteralContext typed ->

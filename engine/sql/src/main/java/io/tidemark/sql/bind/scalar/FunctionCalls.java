@@ -61,7 +61,7 @@ public record FunctionCalls(
     if (candidates.isEmpty()) {
       return builtIn.get();
     }
-    // As in PostgreSQL's path, a built-in function hides a user's with the same parameters.
+    // A built-in function hides a user's with the same parameters, unless the path has that first.
     List<SqlType> types = Exprs.types(arguments);
     Functions.declarations(name, types).forEach(parameters -> candidates.put(parameters, builtIn));
     // A user may supply what is absent, but a call that means that form gets no other instead.
@@ -69,7 +69,16 @@ public record FunctionCalls(
         .forEach(parameters -> candidates.putIfAbsent(parameters, builtIn));
     SessionFunctions.resolve(name, types)
         .ifPresent(own -> candidates.put(own.parameters(), builtIn));
+    usersFunctions(Names.beforeCatalog(binding.inputs().path()))
+        .forEach((parameters, users) -> candidates.computeIfPresent(parameters, (_, other) -> other.equals(builtIn) ? hiding(users) : other));
     return callOfBest(candidates);
+  }
+
+  private Supplier<Expr> hiding(Supplier<Expr> users) {
+    return () -> {
+      binding.inputs().noteMisreadName();
+      return users.get();
+    };
   }
 
   /** Binds a call that names a user's schema. */

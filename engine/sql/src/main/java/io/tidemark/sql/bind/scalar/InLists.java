@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import java.util.BitSet;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
@@ -45,29 +46,40 @@ final class InLists {
   Expr bind(Expr operand, List<ExpressionContext> written) {
     List<Expr> items = new ArrayList<>();
     List<Expr> together = new ArrayList<>();
-    List<Expr> apart = new ArrayList<>();
+    BitSet apart = new BitSet();
     for (ExpressionContext item : written) {
       int earlier = binding.namedColumns().size();
       items.add(expressions.bind(item));
       List<Expr> named = binding.namedColumns().subList(earlier, binding.namedColumns().size());
       boolean readsOwnQuery =
           Exprs.columns(named).stream().anyMatch(expressions.scope().names()::contains);
-      (readsOwnQuery ? apart : together).add(items.getLast());
+      if (readsOwnQuery) {
+        apart.set(items.size() - 1);
+      } else {
+        together.add(items.getLast());
+      }
     }
     boolean haveCommonType = haveCommonType(Exprs.concat(List.of(operand), together));
     if (haveCommonType && (apart.isEmpty() || oneTypeChangesNothing(operand, items))) {
-      return among(operand, items);
+      Expr test = among(operand, items);
+      typing.noteComparison(operand, written);
+      return test;
     }
     if (!haveCommonType || together.size() == 1) {
       together = List.of();
-      apart = items;
     }
-    binding.countCopies(operand, apart.size());
+    binding.countCopies(operand, items.size() - together.size());
     List<Expr> tests = new ArrayList<>();
     if (!together.isEmpty()) {
       tests.add(among(operand, together));
+      typing.noteComparison(operand, written);
     }
-    apart.forEach(item -> tests.add(typing.call("=", operand, item)));
+    for (int i = 0; i < items.size(); i++) {
+      if (together.isEmpty() || apart.get(i)) {
+        tests.add(typing.call("=", operand, items.get(i)));
+        typing.noteComparison(operand, written.subList(i, i + 1));
+      }
+    }
     return Exprs.or(tests);
   }
 

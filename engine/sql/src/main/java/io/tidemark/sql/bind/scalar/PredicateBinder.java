@@ -90,7 +90,7 @@ final class PredicateBinder {
     Expr operand = bind(between.predicate());
     Expr low = expressions.bind(between.value(0));
     Expr high = expressions.bind(between.value(1));
-    Expr within = within(operand, low, high);
+    Expr within = within(operand, low, high, between.value());
     if (between.not == null) {
       // PostgreSQL writes BETWEEN out before it looks for the keys of GROUP BY.
       within.children().forEach(expressions::written);
@@ -100,14 +100,16 @@ final class PredicateBinder {
       return within;
     }
     binding.countCopies(within, 2);
-    return Exprs.or(List.of(within, within(operand, high, low)));
+    return Exprs.or(List.of(within, within(operand, high, low, between.value().reversed())));
   }
 
-  private Expr within(Expr operand, Expr low, Expr high) {
+  private Expr within(Expr operand, Expr low, Expr high, List<? extends ParserRuleContext> bounds) {
     // As in PostgreSQL, a parameter keeps the type that its first comparison has given it.
     Expr above = typing.call(">=", typing.current(operand), typing.current(low));
-    return Exprs.and(
-        List.of(above, typing.call("<=", typing.current(operand), typing.current(high))));
+    typing.noteComparison(operand, bounds.subList(0, 1));
+    Expr below = typing.call("<=", typing.current(operand), typing.current(high));
+    typing.noteComparison(operand, bounds.subList(1, 2));
+    return Exprs.and(List.of(above, below));
   }
 
   private RowComparisons rows() {

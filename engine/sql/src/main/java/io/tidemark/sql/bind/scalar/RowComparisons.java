@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.sql.bind.References;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -44,7 +45,7 @@ record RowComparisons(ExpressionBinder expressions) {
       case WholeRowContext whole ->
           Expr.map(
               OutputColumn.values(
-                  expressions.scope().table(Names.parts(whole.qualifiedName())).columns()),
+                  new References(expressions.binding(), expressions.scope()).columns(whole.qualifiedName())),
               expressions.binding()::noteColumn);
       default -> throw SqlException.unsupported("comparing a row constructor with another value");
     };

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.WrittenArgument;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
@@ -91,11 +92,12 @@ final class SessionBinder {
       case DeallocateContext deallocate ->
           new SessionStatement.Deallocate(
               deallocate.name() == null ? null : deallocate.name().getText());
-      case ExecuteContext execute -> {
-        List<@Nullable String> values = new ArrayList<>();
-        execute.argument().forEach(each -> values.add(each.absent == null ? each.getText() : null));
-        yield new SessionStatement.Execute(execute.name().getText(), values);
-      }
+      case ExecuteContext execute ->
+          new SessionStatement.Execute(
+              execute.name().getText(),
+              execute.argument().stream()
+                  .map(each -> new WrittenArgument(each.absent == null ? each.getText() : null, each.NUMBER() != null))
+                  .toList());
       case SavepointContext point ->
           new SessionStatement.Savepoint(point.name().getText(), point.release != null);
       case DiscardContext _ -> new SessionStatement.DiscardAll();

@@ -8,7 +8,6 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Inputs;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -43,6 +42,23 @@ public final class StoredTexts {
             (statement, binding) -> ViewBinder.bind(statement, text.definition().sql(), binding))
         .filter(fresh -> !fresh.dependencies().equals(text.dependencies()))
         .isPresent();
+  }
+
+  /** Returns whether a text has a name that releases up to 0.6.0 took for something else. */
+  public static boolean hasMisreadName(Relation.Derived text, Catalog catalog) {
+    return bound(
+            text,
+            catalog,
+            (function, _) -> cameBefore(function, text),
+            (statement, binding) -> {
+              try {
+                var _ = ViewBinder.bind(statement, text.definition().sql(), binding);
+              } catch (SqlException _) {
+                // What the name means now may not fit the rest of the text.
+              }
+              return binding.inputs().hasMisreadName();
+            })
+        .orElse(false);
   }
 
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
@@ -109,7 +125,7 @@ public final class StoredTexts {
       binding.noteReplaced(relation);
       binding.inputs().reveal(mayMean);
       return Optional.of(binder.apply(statement, binding));
-    } catch (SqlException | InvariantViolation _) {
+    } catch (RuntimeException _) {
       // No text may keep a cluster from starting.
       return Optional.empty();
     }

@@ -228,8 +228,10 @@ final class WriteBinder {
   static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
     List<OutputColumn> columns = OutputColumn.of(table, Exprs.positions(table.types()));
     return Scope.ROOT.nest(
-        Namespace.of(
-            alias == null ? table.qualifiedName().name() : alias.getText(), columns, List.of()));
+        alias == null
+            ? Namespace.of(table.qualifiedName().name(), columns, List.of())
+                .inSchema(table.qualifiedName().schema())
+            : Namespace.of(alias.getText(), columns, List.of()));
   }
 
   Expr condition(Scope scope, @Nullable ExpressionContext where) {
