@@ -54,7 +54,7 @@ class StoredCatalogTest {
 
       assertThat(relation.header())
           .isEqualTo(new RelationHeader(new QualifiedName("public", name), Principal.BUILT_IN));
-      assertThat(relation.name()).isEqualTo(name);
+      assertThat(relation.qualifiedName().joined()).isEqualTo(name);
       assertThat(read(relation, Relation.class)).isEqualTo(relation);
     }
   }
@@ -82,13 +82,13 @@ class StoredCatalogTest {
     "tidemark.nodes, tidemark, nodes",
     "pg_catalog.pg_class, pg_catalog, pg_class"
   })
-  void aStatementsNameIsStoredAsItIsShown(String text, String schema, String name) {
+  void aStatementsNameIsStoredJoined(String text, String schema, String name) {
     assertThat(read(text, QualifiedName.class)).isEqualTo(new QualifiedName(schema, name));
     assertThat(read(new QualifiedName(schema, name), String.class)).isEqualTo(text);
   }
 
   @Test
-  void namesThatAreShownTheSameStayApart() {
+  void namesThatAreJoinedTheSameStayApart() {
     TreeMap<QualifiedName, RelationId> targets = new TreeMap<>();
     for (QualifiedName name :
         List.of(
@@ -104,6 +104,7 @@ class StoredCatalogTest {
     Statement.Step step = new Statement.Step(drop, 0, 0, null, targets);
 
     assertThat(targets).hasSize(5);
+    assertThat(targets.keySet().stream().map(QualifiedName::toString)).doesNotHaveDuplicates();
     assertThat(read(step, Statement.Step.class)).isEqualTo(step);
     assertThat(MessageCodec.decode(MessageCodec.encode(step), List.of(), Statement.Step.class))
         .isEqualTo(step);

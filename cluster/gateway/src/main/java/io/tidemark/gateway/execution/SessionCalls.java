@@ -43,7 +43,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a SELECT that calls on its session, as to pin an epoch or to wait for an offset. */
@@ -281,14 +280,17 @@ final class SessionCalls {
               + "() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
     }
     Catalog catalog = planning.snapshot().catalog();
+    // No name that merely has a dot takes the place of one with a schema.
     String source =
-        Stream.concat(
-                session.pathIn(catalog).stream().map(schema -> new QualifiedName(schema, written)),
-                Stream.of(written)
-                    .filter(name -> name.startsWith(IN_PUBLIC))
-                    .map(name -> QualifiedName.inPublic(name.substring(IN_PUBLIC.length()))))
-            .flatMap(name -> catalog.find(name).stream())
-            .findFirst()
+        Optional.of(written)
+            .filter(name -> name.contains("."))
+            .flatMap(name ->
+                catalog.find(
+                    name.startsWith(IN_PUBLIC) ? name.substring(IN_PUBLIC.length()) : name))
+            .or(() ->
+                session.pathIn(catalog).stream()
+                    .flatMap(schema -> catalog.find(new QualifiedName(schema, written)).stream())
+                    .findFirst())
             .map(Relation::name)
             .orElse(written);
     ofWait = Privileges.requireMayFollow(session, source);

@@ -2,8 +2,6 @@ package io.tidemark.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import io.tidemark.plan.catalog.WrittenArgument;
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -15,6 +13,7 @@ import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.plan.catalog.WrittenArgument;
 import io.tidemark.query.Allowance;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;
@@ -26,6 +25,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;

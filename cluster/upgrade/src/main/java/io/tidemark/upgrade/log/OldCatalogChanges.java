@@ -48,16 +48,23 @@ final class OldCatalogChanges {
 
   /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
   static Optional<Relation> named(Catalog catalog, QualifiedName name) {
-    return named(catalog, name.toString());
+    return named(catalog, name.joined());
   }
 
-  /** Those releases knew names only as they are shown. */
+  /** Those releases knew names only joined. */
   static Optional<Relation> named(Catalog catalog, String name) {
     // A published relation comes before the one that is to replace it.
     return catalog
         .relations()
-        .filter(relation -> relation.name().equals(name) && holdsItsName(catalog, relation))
+        .filter(relation ->
+            relation.qualifiedName().joined().equals(name) && holdsItsName(catalog, relation))
         .findFirst();
+  }
+
+  static Optional<Relation> published(Catalog catalog, String joined) {
+    return catalog
+        .find(QualifiedName.fromJoined(joined))
+        .or(() -> catalog.find(QualifiedName.inPublic(joined)));
   }
 
   /** The relations of a transaction take their names only when that commits. */
@@ -67,7 +74,7 @@ final class OldCatalogChanges {
 
   private static Catalog create(Catalog catalog, Statement.Create create, LogFormat rules) {
     Relation relation = create.relation();
-    Relation existing = named(catalog, relation.name()).orElse(null);
+    Relation existing = named(catalog, relation.qualifiedName()).orElse(null);
     if (existing == null) {
       refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));

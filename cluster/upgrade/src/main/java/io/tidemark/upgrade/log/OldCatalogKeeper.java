@@ -144,7 +144,8 @@ final class OldCatalogKeeper {
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {
-          after.find(name.toString()).ifPresent(named -> draft.stoppedSources().remove(named.id()));
+          OldCatalogChanges.published(after, name.joined())
+              .ifPresent(named -> draft.stoppedSources().remove(named.id()));
         } else if (source.value() < steps.getFirst().firstId()) {
           // Any other is the transaction's own, whose id may be provisional.
           draft.stoppedSources().remove(source);

@@ -70,7 +70,8 @@ final class OldFootprints {
       if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
         changed.add(new Subject.OfRelation(relation.id()));
         if (OldCatalogChanges.holdsItsName(catalog, relation)) {
-          changed.add(new Subject.OfName(QualifiedName.fromShown(relation.name())));
+          changed.add(
+              new Subject.OfName(QualifiedName.fromJoined(relation.qualifiedName().joined())));
         }
       }
     }

@@ -99,8 +99,7 @@ final class OldRightsChanges {
 
   private static Relation named(Catalog catalog, String name) {
     Relation relation =
-        catalog
-            .find(name)
+        OldCatalogChanges.published(catalog, name)
             .filter(OldRightsChanges::existedThen)
             .orElseThrow(() ->
                 new SqlException(

@@ -55,7 +55,7 @@ final class OldTransactions {
   static Statement.Step step(Catalog before, Statement.Ddl ddl, Catalog after) {
     SortedMap<QualifiedName, RelationId> targets = new TreeMap<>();
     ddl.targetNames()
-        .forEach(name -> targets.put(QualifiedName.fromShown(name.toString()), idOf(before, name)));
+        .forEach(name -> targets.put(QualifiedName.fromJoined(name.joined()), idOf(before, name)));
     return new Statement.Step(
         ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
   }
@@ -149,7 +149,8 @@ final class OldTransactions {
     Catalog after = applyAtOnce(catalog, step.ddl(), errors, rules);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
-            && after.find(resume.name().toString()).orElse(null) instanceof Relation.Source source
+            && OldCatalogChanges.published(after, resume.name().joined()).orElse(null)
+                instanceof Relation.Source source
         ? after.updating(source.skipping(step.gaps()))
         : after;
   }
@@ -263,7 +264,9 @@ final class OldTransactions {
           case Statement.Create(Relation.Table table, _, _)
               when !idOf(catalog, table.qualifiedName()).equals(ABSENT) ->
               new Statement.Create(
-                  table.renamed(QualifiedName.inPublic(table.name() + "_" + step.firstId())),
+                  table.renamed(
+                      QualifiedName.inPublic(
+                          table.qualifiedName().joined() + "_" + step.firstId())),
                   false,
                   false);
           default -> step.ddl();
@@ -321,16 +324,16 @@ final class OldTransactions {
             done.userRelations().stream()
                 .map(made ->
                     build.adds().contains(made.id())
-                        ? published(catalog.get(made.id()), made.name(), done)
+                        ? published(catalog.get(made.id()), made.qualifiedName(), done)
                         : made)
                 .toList(),
             done.builds())
         .asVersion(catalog.version() + 1);
   }
 
-  private static Relation published(Relation built, String name, Catalog done) {
+  private static Relation published(Relation built, QualifiedName name, Catalog done) {
     Relation relation = OldAlterations.fitted(built, done).hidden(false);
-    return relation.name().equals(name) ? relation : relation.renamed(QualifiedName.inPublic(name));
+    return relation.qualifiedName().equals(name) ? relation : relation.renamed(name);
   }
 
   /** Returns the catalog in which a build's transaction is in another phase. */

@@ -51,8 +51,8 @@ final class RejectionOwners {
       List<Relation.Source> sources, ToLongFunction<Relation.Source> chunksBefore) {
     List<Span> spans = new ArrayList<>();
     for (Relation.Source source : sources) {
-      Stream.concat(Stream.of(source.name()), source.formerNames().stream())
-          .distinct()
+      source
+          .namesOnEvents()
           .forEach(name ->
               spans.add(
                   new Span(source.id().value(), name, chunksBefore.applyAsLong(source), OPEN)));

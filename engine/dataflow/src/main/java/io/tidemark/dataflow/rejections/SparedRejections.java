@@ -57,10 +57,7 @@ final class SparedRejections {
   /** Forgets what is beyond each name's share of so many chunks, and returns it by chunk. */
   SortedMap<Long, Set<String>> takeSurplus(List<Relation.Source> sources, int keptChunks) {
     Set<String> names = new HashSet<>();
-    for (Relation.Source source : sources) {
-      names.add(source.name());
-      names.addAll(source.formerNames());
-    }
+    sources.forEach(source -> source.namesOnEvents().forEach(names::add));
     // A lone source has nobody to be spared from.
     int share =
         sources.size() < 2

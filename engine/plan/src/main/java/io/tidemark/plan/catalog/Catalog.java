@@ -122,7 +122,8 @@ public record Catalog(
    * Finds one by its {@linkplain Relation#name name as shown}, as a function's argument gives it.
    */
   public Optional<Relation> find(String shown) {
-    return find(QualifiedName.fromShown(shown))
+    return find(QualifiedName.fromJoined(shown))
+        .filter(each -> each.name().equals(shown))
         .or(() ->
             userRelations.stream()
                 .filter(each -> !each.building() && each.name().equals(shown))

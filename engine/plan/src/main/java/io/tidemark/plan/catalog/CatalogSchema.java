@@ -98,7 +98,7 @@ public final class CatalogSchema {
   }
 
   private static RelationHeader headerOf(List<String> words) {
-    return RelationHeader.of(QualifiedName.fromShown(words.getFirst()));
+    return RelationHeader.of(QualifiedName.fromJoined(words.getFirst()));
   }
 
   private static List<Column> columns(List<String> words) {

@@ -27,8 +27,11 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
     return new QualifiedName(PUBLIC, name);
   }
 
-  /** Reads a name as messages show it. A dot belongs to the name, except after a system schema. */
-  public static QualifiedName fromShown(String text) {
+  /**
+   * Reads a {@linkplain #joined joined} name. A dot belongs to the name, except after a system
+   * schema.
+   */
+  public static QualifiedName fromJoined(String text) {
     int dot = text.indexOf('.');
     return dot > 0 && SYSTEM_SCHEMAS.contains(text.substring(0, dot))
         ? new QualifiedName(text.substring(0, dot), text.substring(dot + 1))
@@ -53,25 +56,25 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
   }
 
   /**
-   * Returns the other name that is shown the same, as {@code "a.b"} is for {@code a.b}, or else
+   * Returns the other name that is joined the same, as {@code "a.b"} is for {@code a.b}, or else
    * this one. The stored text of a view may have either for the other.
    */
   public QualifiedName lookalike() {
-    return isInPublic() ? fromShown(name) : inPublic(toString());
+    return isInPublic() ? fromJoined(name) : inPublic(joined());
   }
 
-  /** Earlier releases stored all names as they are shown. That stays wherever it reads back. */
+  /** Earlier releases stored all names joined. That stays wherever it reads back. */
   @JsonValue
   public String stored() {
-    String shown = toString();
-    return fromShown(shown).equals(this) ? shown : schema + '\0' + name;
+    String joined = joined();
+    return fromJoined(joined).equals(this) ? joined : schema + '\0' + name;
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static QualifiedName fromStored(String text) {
     int end = text.indexOf('\0');
     return end < 0
-        ? fromShown(text)
+        ? fromJoined(text)
         : new QualifiedName(text.substring(0, end), text.substring(end + 1));
   }
 
@@ -86,9 +89,21 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
     return Identifiers.quoted(schema) + "." + Identifiers.quoted(name);
   }
 
-  /** Returns it as messages and system tables show it, with its schema unless that is public. */
+  /** Returns it as releases up to 0.6.0 showed it, which is the same for a.b and "a.b". */
+  public String joined() {
+    return isInPublic() ? name : schema + "." + name;
+  }
+
+  /**
+   * Returns it as messages and system tables show it, with its schema unless that is public. No two
+   * names are shown the same.
+   */
   @Override
   public String toString() {
-    return isInPublic() ? name : schema + "." + name;
+    return isInPublic() ? shown(name) : shown(schema) + "." + shown(name);
+  }
+
+  private static String shown(String part) {
+    return part.indexOf('.') >= 0 || part.startsWith("\"") ? Identifiers.quoted(part) : part;
   }
 }

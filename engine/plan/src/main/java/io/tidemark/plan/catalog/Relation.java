@@ -190,6 +190,12 @@ public sealed interface Relation {
       return "latest".equalsIgnoreCase(options.get("start_at"));
     }
 
+    /** Returns the names that its rejected events can have, also from earlier releases. */
+    public Stream<String> namesOnEvents() {
+      return Stream.concat(Stream.of(name(), qualifiedName().joined()), formerNames.stream())
+          .distinct();
+    }
+
     /** Leaves out the options, some of which are secrets. */
     @Override
     public String toString() {

@@ -30,7 +30,8 @@ public record WrittenArgument(@Nullable String text, boolean isNumber) {
       default ->
           throw new SqlException(
               SqlState.DATATYPE_MISMATCH,
-              "the number %s cannot be coerced to the expected type %s".formatted(text, TypeNames.of(type)));
+              "the number %s cannot be coerced to the expected type %s"
+                  .formatted(text, TypeNames.of(type)));
     };
   }
 }

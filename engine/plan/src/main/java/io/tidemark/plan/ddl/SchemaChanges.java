@@ -100,16 +100,11 @@ final class SchemaChanges {
     return catalog.rewriting(each -> moved.getOrDefault(each.id(), each)).next().build();
   }
 
-  /**
-   * Fails unless a relation's schema takes it under its name. System tables and functions know
-   * relations by their names as shown, so {@code a.b} and {@code "a.b"} cannot both exist.
-   */
+  /** Fails unless a relation's schema takes it under its name. */
   static void requirePlaceFor(Catalog catalog, Relation relation) {
     QualifiedName name = relation.qualifiedName();
     var _ = changeable(catalog.access(), name.schema());
-    String shown = relation.name();
-    if (catalog.userRelations().stream()
-        .anyMatch(each -> each.name().equals(shown) && catalog.holdsItsName(each))) {
+    if (catalog.holderOf(name).isPresent()) {
       throw relation instanceof Relation.SqlFunction
           ? new SqlException(
               SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(name))
@@ -134,7 +129,7 @@ final class SchemaChanges {
   }
 
   private static void requireFree(Access access, String name) {
-    if (name.startsWith("pg_") || QualifiedName.fromShown(name).isInSystemSchema()) {
+    if (name.startsWith("pg_") || QualifiedName.fromJoined(name).isInSystemSchema()) {
       throw new SqlException(
           SqlState.RESERVED_NAME, "unacceptable schema name \"%s\"".formatted(name));
     }

@@ -1,16 +1,14 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.sql.grammar.SqlParser.AliasContext;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser;
-import io.tidemark.sql.grammar.SqlParser.ColumnContext;
+import io.tidemark.sql.grammar.SqlParser.AliasContext;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
 import io.tidemark.sql.grammar.SqlParser.JoinContext;
-import io.tidemark.sql.grammar.SqlParser.LabelContext;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -24,10 +22,8 @@ import io.tidemark.types.text.Identifiers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -66,7 +62,8 @@ public record CurrentText(
             .map(QualifiedNameContext.class::cast)
             .toList();
     ItemNames items =
-        new ItemNames(part, written -> inputOf(written).map(input -> input.name().schema()).orElse(null));
+        new ItemNames(
+            part, written -> inputOf(written).map(input -> input.name().schema()).orElse(null));
     List<TextEdit> all = new ArrayList<>();
     for (QualifiedNameContext written : names) {
       all.addAll(
@@ -141,10 +138,11 @@ public record CurrentText(
     boolean isCall = place instanceof FunctionNameContext;
     if (isCall && calls.of(written).isPresent()) {
       return calls.of(written).map(WrittenCalls.Callee::function).flatMap(definition::input);
-    } else if (isCommonTable(written) || !(isCall
-        || place instanceof NamedTableContext
-        || place instanceof TableTermContext
-        || isWindowedTable(written))) {
+    } else if (isCommonTable(written)
+        || !(isCall
+            || place instanceof NamedTableContext
+            || place instanceof TableTermContext
+            || isWindowedTable(written))) {
       return Optional.empty();
     }
     return Names.meanings(written, definition.path()).stream()
@@ -160,7 +158,10 @@ public record CurrentText(
 
   /** Returns what must stand in place of a name, if that would not mean the same. */
   private List<TextEdit> replacement(
-      QualifiedNameContext written, Definition.Input input, Predicate<String> couldRead, ItemNames items) {
+      QualifiedNameContext written,
+      Definition.Input input,
+      Predicate<String> couldRead,
+      ItemNames items) {
     Relation relation = catalog.find(input.relation()).orElse(null);
     if (relation == null || relation.qualifiedName().schema().equals(QualifiedName.PG_CATALOG)) {
       return List.of();
@@ -182,7 +183,8 @@ public record CurrentText(
       }
       if (written.getParent() instanceof NamedTableContext table) {
         String alias = bare.map(_ -> " AS " + Identifiers.quoted(items.aliasOf(item))).orElse("");
-        return List.of(new TextEdit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
+        return List.of(
+            new TextEdit(table.getStart(), written.getStop(), "(" + asSeen + ")" + alias));
       }
     }
     List<TextEdit> edits = new ArrayList<>();
@@ -237,8 +239,10 @@ public record CurrentText(
       argument = argument.getParent();
     }
     return argument.getParent().getParent() instanceof TableFunctionContext call
-        && call.functionName().getText().matches("tumble|hop")
-        && call.expressions() != null
-        && call.expressions().expression(0).equals(argument) ? Optional.of(call) : Optional.empty();
+            && call.functionName().getText().matches("tumble|hop")
+            && call.expressions() != null
+            && call.expressions().expression(0).equals(argument)
+        ? Optional.of(call)
+        : Optional.empty();
   }
 }

@@ -35,7 +35,9 @@ final class ItemNames {
     for (ParseTree node : Trees.getDescendants(text)) {
       if (node instanceof AliasContext alias) {
         items.add(new Item(null, alias.name().getText()));
-      } else if (node instanceof QualifiedNameContext written && !isReference(written) && !CurrentText.hasAlias(written)) {
+      } else if (node instanceof QualifiedNameContext written
+          && !isReference(written)
+          && !CurrentText.hasAlias(written)) {
         items.add(new Item(schemaOf.apply(written), Names.parts(written).getLast()));
       } else if (node instanceof TerminalNode) {
         words.add(node.getText());
@@ -56,7 +58,9 @@ final class ItemNames {
       return Optional.empty();
     }
     Item item =
-        bound.itemOf(written).orElse(new Item(last == 0 ? null : parts.get(last - 1), parts.get(last)));
+        bound
+            .itemOf(written)
+            .orElse(new Item(last == 0 ? null : parts.get(last - 1), parts.get(last)));
     // An earlier release let a schema stand before an alias. Beside a namesake, the copy must fail.
     boolean isAlias = item.schema() == null && last > 0 && !hasNamesake(item);
     ParserRuleContext table = last == 0 ? written.name() : written.label(last - 1);
@@ -66,7 +70,8 @@ final class ItemNames {
   }
 
   private boolean hasNamesake(Item item) {
-    return items.stream().anyMatch(other -> other.name().equals(item.name()) && !other.equals(item));
+    return items.stream()
+        .anyMatch(other -> other.name().equals(item.name()) && !other.equals(item));
   }
 
   private String unusedWord() {

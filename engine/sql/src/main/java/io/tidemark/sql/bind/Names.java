@@ -53,7 +53,9 @@ public final class Names {
         : List.of(relation(name));
   }
 
-  /** Returns the schemas whose functions hide built-in ones, since a path names them before those. */
+  /**
+   * Returns the schemas whose functions hide built-in ones, since a path names them before those.
+   */
   public static List<String> beforeCatalog(List<String> path) {
     return path.subList(0, Math.max(0, path.indexOf(QualifiedName.PG_CATALOG)));
   }

@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind;
 
-import java.util.function.Predicate;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,8 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
   }
 
   Optional<Table> table(String name, Predicate<Table> fits) {
-    List<Table> found = tables.stream().filter(table -> table.name().equals(name)).filter(fits).toList();
+    List<Table> found =
+        tables.stream().filter(table -> table.name().equals(name)).filter(fits).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", name);
     }

@@ -29,12 +29,16 @@ public record References(Binding binding, Scope scope) {
   private Namespace.Table table(QualifiedNameContext written, List<String> parts) {
     String name = parts.getLast();
     Optional<Namespace.Table> found =
-        parts.size() == 1 ? scope.table(name, _ -> true) : inSchema(parts.get(parts.size() - 2), name);
+        parts.size() == 1
+            ? scope.table(name, _ -> true)
+            : inSchema(parts.get(parts.size() - 2), name);
     Namespace.Table table =
         found
-            .filter(_ -> parts.size() < 3 || (parts.size() == 3 && parts.getFirst().equals("tidemark")))
+            .filter(
+                _ -> parts.size() < 3 || (parts.size() == 3 && parts.getFirst().equals("tidemark")))
             .orElseThrow(() ->
-                Errors.of(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", name));
+                Errors.of(
+                    SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", name));
     binding.typing().watchedCalls().ifPresent(notes -> notes.noteItem(written, table));
     return table;
   }

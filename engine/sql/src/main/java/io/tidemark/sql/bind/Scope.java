@@ -1,14 +1,13 @@
 package io.tidemark.sql.bind;
 
-import java.util.function.Predicate;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

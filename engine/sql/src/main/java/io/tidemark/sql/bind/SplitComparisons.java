@@ -6,7 +6,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
 
-/** Writes BETWEEN and IN as single comparisons, so that each can have its own form of the operand. */
+/**
+ * Writes BETWEEN and IN as single comparisons, so that each can have its own form of the operand.
+ */
 record SplitComparisons(Function<ParserRuleContext, String> operandBeside) {
   TextEdit of(BetweenContext between) {
     String test = within(between.value(0), between.value(1));

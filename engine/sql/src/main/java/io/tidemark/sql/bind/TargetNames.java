@@ -55,9 +55,9 @@ public record TargetNames(Catalog catalog, List<String> path, boolean isStored, 
     return outsideSystemSchemas(name);
   }
 
-  /** A name in quotes can have a dot, and would then be shown as that of a system relation. */
+  /** A name in quotes can have a dot, and would then be stored as that of a system relation. */
   public static QualifiedName outsideSystemSchemas(QualifiedName name) {
-    if (QualifiedName.fromShown(name.toString()).isInSystemSchema()) {
+    if (QualifiedName.fromJoined(name.joined()).isInSystemSchema()) {
       throw Errors.of(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
     }

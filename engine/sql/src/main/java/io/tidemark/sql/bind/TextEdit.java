@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.List;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
@@ -28,10 +28,13 @@ public record TextEdit(int start, int end, String text) {
 
   /** Returns what stands, in the text of an edit, for a part of what it replaces, as edited. */
   static String copyOf(ParserRuleContext part) {
-    return "\0%d %d\0".formatted(part.getStart().getStartIndex(), part.getStop().getStopIndex() + 1);
+    return "\0%d %d\0"
+        .formatted(part.getStart().getStartIndex(), part.getStop().getStopIndex() + 1);
   }
 
-  /** Returns a part of {@code source} after some edits. One inside another counts only in copies. */
+  /**
+   * Returns a part of {@code source} after some edits. One inside another counts only in copies.
+   */
   public static String apply(Collection<TextEdit> edits, ParserRuleContext part, String source) {
     Comparator<TextEdit> order =
         Comparator.comparingInt(TextEdit::start).thenComparingInt(TextEdit::end);
@@ -58,6 +61,10 @@ public record TextEdit(int start, int end, String text) {
     return COPY.matcher(text)
         .replaceAll(copy ->
             Matcher.quoteReplacement(
-                apply(edits, Integer.parseInt(copy.group(1)), Integer.parseInt(copy.group(2)), source)));
+                apply(
+                    edits,
+                    Integer.parseInt(copy.group(1)),
+                    Integer.parseInt(copy.group(2)),
+                    source)));
   }
 }

@@ -3,7 +3,6 @@ package io.tidemark.sql.bind;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.Function;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.grammar.SqlParser.BetweenContext;
 import io.tidemark.sql.grammar.SqlParser.InContext;
@@ -21,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -102,7 +102,8 @@ public final class WrittenTimes {
     Constant constant = byValue.get(operand);
     if (constant != null) {
       operands.add(constant.string);
-      beside.forEach(each -> readings.put(each, lastReadings.getOrDefault(constant.string, SqlType.TEXT)));
+      beside.forEach(
+          each -> readings.put(each, lastReadings.getOrDefault(constant.string, SqlType.TEXT)));
     }
   }
 
@@ -126,7 +127,8 @@ public final class WrittenTimes {
             return fixing(each);
           }
           return isComparedAsText(each)
-              ? splitting(each, as -> kindOf(as) == Kind.TIMESTAMPTZ ? floating(each, as) : fixed(each, as))
+              ? splitting(
+                  each, as -> kindOf(as) == Kind.TIMESTAMPTZ ? floating(each, as) : fixed(each, as))
               : new TextEdit(each.term, floating(each, type));
         })
         .toList();

@@ -61,9 +61,12 @@ class ShownViewsTest {
         for (int i = 0; i < QUERIES.size(); i++) {
           String view = "other.v" + i;
           String shown = rows(sql, "SHOW CREATE VIEW " + view).getFirst();
-          String dumped = rows(sql, "SELECT pg_get_viewdef('%s'::regclass)".formatted(view)).getFirst();
+          String dumped =
+              rows(sql, "SELECT pg_get_viewdef('%s'::regclass)".formatted(view)).getFirst();
           for (String copy : List.of(shown.substring(shown.indexOf(" AS ") + 4), dumped)) {
-            assertThat(rows(sql, copy)).as(copy).containsExactlyInAnyOrderElementsOf(rows(sql, "TABLE " + view));
+            assertThat(rows(sql, copy))
+                .as(copy)
+                .containsExactlyInAnyOrderElementsOf(rows(sql, "TABLE " + view));
           }
         }
       }

@@ -132,8 +132,10 @@ final class FromBinder {
         : new Bound(
             LogicalNodes.extend(item.node(), copies),
             Namespace.of(
-                table.name(),
-                OutputColumn.withValues(table.columns(), values), table.primaryKey()).inSchema(table.schema()));
+                    table.name(),
+                    OutputColumn.withValues(table.columns(), values),
+                    table.primaryKey())
+                .inSchema(table.schema()));
   }
 
   private Bound item(FromPrimaryContext primary) {

@@ -1,13 +1,12 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.bind.References;
 import com.google.common.primitives.Ints;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.References;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.bind.scalar.Clause;

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.bind.References;
 import com.google.common.primitives.Longs;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
@@ -8,6 +7,7 @@ import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Namespace;
+import io.tidemark.sql.bind.References;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.Subscripts;
 import io.tidemark.sql.bind.TypeBinder;

@@ -70,7 +70,9 @@ public record FunctionCalls(
     SessionFunctions.resolve(name, types)
         .ifPresent(own -> candidates.put(own.parameters(), builtIn));
     usersFunctions(Names.beforeCatalog(binding.inputs().path()))
-        .forEach((parameters, users) -> candidates.computeIfPresent(parameters, (_, other) -> other.equals(builtIn) ? hiding(users) : other));
+        .forEach((parameters, users) ->
+            candidates.computeIfPresent(
+                parameters, (_, other) -> other.equals(builtIn) ? hiding(users) : other));
     return callOfBest(candidates);
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import java.util.BitSet;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
@@ -11,6 +10,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

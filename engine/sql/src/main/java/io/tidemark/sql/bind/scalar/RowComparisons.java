@@ -1,11 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.sql.bind.References;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.References;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CallContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionsContext;
@@ -45,7 +44,8 @@ record RowComparisons(ExpressionBinder expressions) {
       case WholeRowContext whole ->
           Expr.map(
               OutputColumn.values(
-                  new References(expressions.binding(), expressions.scope()).columns(whole.qualifiedName())),
+                  new References(expressions.binding(), expressions.scope())
+                      .columns(whole.qualifiedName())),
               expressions.binding()::noteColumn);
       default -> throw SqlException.unsupported("comparing a row constructor with another value");
     };

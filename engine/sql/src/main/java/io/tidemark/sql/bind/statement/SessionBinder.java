@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.WrittenArgument;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.WrittenArgument;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BeginContext;
@@ -37,7 +37,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Identifiers;
 import io.tidemark.types.text.TextFormat;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,7 +95,9 @@ final class SessionBinder {
           new SessionStatement.Execute(
               execute.name().getText(),
               execute.argument().stream()
-                  .map(each -> new WrittenArgument(each.absent == null ? each.getText() : null, each.NUMBER() != null))
+                  .map(each ->
+                      new WrittenArgument(
+                          each.absent == null ? each.getText() : null, each.NUMBER() != null))
                   .toList());
       case SavepointContext point ->
           new SessionStatement.Savepoint(point.name().getText(), point.release != null);

@@ -59,7 +59,9 @@ final class WatermarkBinder {
           "the column of a watermark must be a timestamp, not type %s",
           TypeNames.of(time.type()));
     }
-    Namespace names = Namespace.of(source.qualifiedName().name(), OutputColumn.of(source, columns), List.of()).inSchema(source.qualifiedName().schema());
+    Namespace names =
+        Namespace.of(source.qualifiedName().name(), OutputColumn.of(source, columns), List.of())
+            .inSchema(source.qualifiedName().schema());
     Expr value =
         new QueryBinder(binding)
             .expressions(Scope.ROOT.nest(names), Clause.plain("WATERMARK"))
