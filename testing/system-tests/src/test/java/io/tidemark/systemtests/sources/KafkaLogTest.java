@@ -460,7 +460,7 @@ class KafkaLogTest extends TwoBrokers {
     if (skips) {
       assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
           .hasMessageContaining(
-              "ALTER SOURCE %1$s SET (missing_offsets = 'skip'); ALTER SOURCE %1$s RESUME"
+              "ALTER SOURCE public.%1$s SET (missing_offsets = 'skip'); ALTER SOURCE public.%1$s RESUME"
                   .formatted(name));
       site.run("ALTER SOURCE " + name + " SET (missing_offsets = 'skip')");
       site.run("ALTER SOURCE " + name + " RESUME");
