@@ -13,8 +13,8 @@ public interface ObjectStore {
   record Listed(String name, long writtenMillis) {}
 
   /**
-   * Writes a whole object durably, or returns false if there is one of that name. A call that fails
-   * may still take effect, even later.
+   * Writes a whole object durably, or returns false if another call has made one of that name. A
+   * call that fails may still take effect, even later.
    */
   boolean create(String name, byte[] contents);
 
@@ -46,6 +46,14 @@ public interface ObjectStore {
    * empty name stands for the whole store.
    */
   void walk(String name, Consumer<Version> visitor);
+
+  /**
+   * Does the same, and names the folders that exist by themselves, even if they are empty. Those
+   * names end with a slash.
+   */
+  default void walk(String name, Consumer<Version> visitor, Consumer<String> folders) {
+    walk(name, visitor);
+  }
 
   /** Returns a part that lies within an object. It is unreadable if that has another version. */
   byte[] read(Version object, long offset, int length);

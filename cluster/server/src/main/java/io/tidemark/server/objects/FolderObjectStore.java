@@ -120,6 +120,11 @@ record FolderObjectStore(Path root) implements ObjectStore {
 
   @Override
   public void walk(String name, Consumer<Version> visitor) {
+    walk(name, visitor, _ -> {});
+  }
+
+  @Override
+  public void walk(String name, Consumer<Version> visitor, Consumer<String> folders) {
     try {
       var _ =
           Files.walkFileTree(
@@ -127,6 +132,12 @@ record FolderObjectStore(Path root) implements ObjectStore {
               Set.of(FileVisitOption.FOLLOW_LINKS),
               Integer.MAX_VALUE,
               new SimpleFileVisitor<>() {
+                @Override
+                public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes unused) {
+                  folders.accept(root.relativize(folder) + "/");
+                  return FileVisitResult.CONTINUE;
+                }
+
                 @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                   // Opening a pipe would block for ever. A broken link is a missing file.

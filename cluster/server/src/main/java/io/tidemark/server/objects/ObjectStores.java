@@ -11,6 +11,7 @@ import java.util.TreeMap;
 
 /** Finds the store that a backup's options name. Safe from any thread. */
 public final class ObjectStores {
+  /** A store holds nothing that needs closing, so one that is dropped may stay in use. */
   private static final LoadingCache<Map<String, String>, ObjectStore> OPENED =
       Caffeine.newBuilder().maximumSize(32).build(ObjectStores::open);
 

@@ -1,5 +1,10 @@
 package io.tidemark.server.objects;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.TreeMap;
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -59,6 +64,22 @@ final class S3ObjectStore implements ObjectStore {
   /** R2 takes one write of a name a second. The client's own retries may all come sooner. */
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
+  /** The metadata that tells which call has made an object. */
+  private static final String MAKER = "tidemark-call";
+
+  /** A client that is given none starts threads of its own, which only closing it would end. */
+  private static final ScheduledThreadPoolExecutor TIMEOUTS =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("s3-timeouts").daemon().factory());
+
+  /** By their options but for the URL, so that all prefixes of a server share one. */
+  private static final Cache<Map<String, String>, S3Client> CLIENTS =
+      Caffeine.newBuilder().weakValues().build();
+
+  static {
+    TIMEOUTS.setRemoveOnCancelPolicy(true);
+  }
+
   private final String bucket;
   private final String prefix;
   private final List<String> secrets;
@@ -80,7 +101,9 @@ final class S3ObjectStore implements ObjectStore {
     bucket = parts[0];
     prefix = parts[1];
     secrets = backup.secrets();
-    client = Suppliers.memoize(() -> clientFor(backup));
+    Map<String, String> access = new TreeMap<>(backup.options());
+    access.remove(BackupDefinition.URL);
+    client = Suppliers.memoize(() -> CLIENTS.get(access, _ -> clientFor(backup)));
   }
 
   private static S3Client clientFor(BackupDefinition backup) {
@@ -110,6 +133,7 @@ final class S3ObjectStore implements ObjectStore {
             .overrideConfiguration(settings ->
                 settings
                     .apiCallTimeout(LONGEST_CALL)
+                    .scheduledExecutorService(TIMEOUTS)
                     .defaultProfileFile(ProfileFile.aggregator().build()));
     String endpoint = options.get(BackupDefinition.ENDPOINT);
     return (endpoint == null
@@ -122,38 +146,47 @@ final class S3ObjectStore implements ObjectStore {
   public boolean create(String name, byte[] contents) {
     // A bucket with Object Lock takes nothing without a checksum.
     String md5 = Md5Utils.md5AsBase64(contents);
+    String maker = UUID.randomUUID().toString();
     return call(
         "write",
         name,
         s3 -> {
           try {
-            var _ = with(Extra.CONTENT_MD5, md5, sum -> putPatiently(s3, name, contents, sum));
+            var _ = with(Extra.CONTENT_MD5, md5, sum -> patiently(() -> put(s3, name, contents, sum, maker)));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() != EXISTS) {
               throw e;
             }
-            return false;
+            // The client sends a request again if its reply is lost.
+            return maker.equals(makerOf(s3, name));
           }
         });
   }
 
-  private PutObjectResponse putPatiently(
-      S3Client s3, String name, byte[] contents, @Nullable String md5) {
+  private @Nullable String makerOf(S3Client s3, String name) {
     try {
-      return put(s3, name, contents, md5);
+      return s3.headObject(head -> head.bucket(bucket).key(prefix + name)).metadata().get(MAKER);
+    } catch (NoSuchKeyException _) {
+      return null;
+    }
+  }
+
+  private static PutObjectResponse patiently(Supplier<PutObjectResponse> put) {
+    try {
+      return put.get();
     } catch (S3Exception e) {
       if (e.statusCode() != TOO_MANY_REQUESTS) {
         throw e;
       }
       Uninterruptibles.sleepUninterruptibly(BETWEEN_WRITES);
-      return put(s3, name, contents, md5);
+      return put.get();
     }
   }
 
-  private PutObjectResponse put(S3Client s3, String name, byte[] contents, @Nullable String md5) {
+  private PutObjectResponse put(S3Client s3, String name, byte[] contents, @Nullable String md5, String maker) {
     return s3.putObject(
-        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
+        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5).metadata(Map.of(MAKER, maker)),
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream"));
   }
@@ -210,6 +243,11 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public void walk(String name, Consumer<Version> visitor) {
+    walk(name, visitor, _ -> {});
+  }
+
+  @Override
+  public void walk(String name, Consumer<Version> visitor, Consumer<String> folders) {
     var _ =
         call(
             "list",
@@ -220,9 +258,13 @@ final class S3ObjectStore implements ObjectStore {
                           list.bucket(bucket).prefix(prefix + name).encodingType(EncodingType.URL))
                       .contents()) {
                 String found = object.key().substring(prefix.length());
-                // Consoles make an object of a folder's own name.
-                if (!object.key().endsWith("/")
-                    && (name.isEmpty() || (found + "/").startsWith(name + "/"))) {
+                if (!name.isEmpty() && !(found + "/").startsWith(name + "/")) {
+                  continue;
+                }
+                // Consoles and Hadoop make an object of a folder's own name.
+                if (object.key().endsWith("/")) {
+                  folders.accept(found);
+                } else {
                   visitor.accept(new Version(found, object.size(), versionOf(object.eTag())));
                 }
               }

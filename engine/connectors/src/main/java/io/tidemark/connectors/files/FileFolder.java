@@ -53,7 +53,14 @@ record FileFolder(FilePlace place, ObjectStore store) {
           if (!path.isEmpty()) {
             marks.add(object.name());
           }
-        });
+        },
+        // A running task's file is not listed until it is closed, but its folder is.
+        marks::add);
+    if (files.isEmpty() && place.toString().contains("*")) {
+      throw ObjectStoreFailure.unreadable(
+          "%s names no file, since a URL takes no pattern; give the folder that has the files"
+              .formatted(place));
+    }
     files.sort(Comparator.comparing(ObjectStore.Version::name));
     return new Listing(files, marks);
   }

@@ -36,6 +36,7 @@ final class FileSurvey {
   private final FileFolder folder;
   private final FileInspector inspector;
   private final Compactions compactions;
+  private final RepeatedUploads uploads;
   private final Executor pool;
 
   /** What the footers said that no list has taken, so that they are read once. */
@@ -61,6 +62,7 @@ final class FileSurvey {
     inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
     compactions =
         new Compactions(new RowPrints(source.shape(), folder, ReadingRoom.of(surroundings)));
+    uploads = new RepeatedUploads(folder);
     pool = surroundings.pool();
   }
 
@@ -121,6 +123,8 @@ final class FileSurvey {
     damaged.values().removeIf(failure -> !failure.isLoss());
     // A view that is yet to start can fail instead, and so needs no proof.
     openAll(Set.copyOf(changed.values()), object -> isCounted && awaited.contains(object), isOver);
+    uploads.keepOnly(wanted);
+    List<ObjectStoreFailure> failures = new ArrayList<>();
     changed.forEach((i, object) -> {
       FoundFile known = log.files.get(i);
       FileInspector.Finding now = opened.get(object);
@@ -131,6 +135,15 @@ final class FileSurvey {
         next.strike(i);
       } else if (now != null && now.file().likeness().equals(known.likeness())) {
         fresh.remove(object.name());
+        if (known.isSurely(now.file())) {
+          return;
+        } else if (uploads.hasSameBytes(known.object(), object, isOver)) {
+          next.replace(i, now.file());
+        } else if (source.expired().has(object.name())) {
+          next.miss(i);
+        } else if (failures.isEmpty()) {
+failures.add(uploads.doubtAbout(known.object(), object));
+        }
       } else {
         next.miss(i);
       }
@@ -142,7 +155,6 @@ final class FileSurvey {
     listed.removeAll(fresh.keySet());
     JobMarks.Gaps gaps =
         listing.marks().gaps(name -> source.skipped().has(name) || listed.contains(name));
-    List<ObjectStoreFailure> failures = new ArrayList<>();
     Stream.concat(Stream.ofNullable(gaps.ofExports()), fresh.keySet().stream().map(gaps::of))
         .filter(Objects::nonNull)
         .findFirst()

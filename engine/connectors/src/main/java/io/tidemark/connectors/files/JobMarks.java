@@ -24,9 +24,12 @@ final class JobMarks {
   private static final Pattern PART = Pattern.compile("part-(\\d{5,9})\\.tidemark\\.parquet");
   private static final Pattern COUNT = Pattern.compile("_tidemark_parts_(\\d{1,9})");
 
-  /** Where Hadoop's and Spark's jobs keep the files that they have yet to move into place. */
+  /**
+   * Where the jobs of Hadoop, Spark and Hive keep the files that they have yet to move into place.
+   * Amazon EMR marks a folder by an object with a suffix.
+   */
   private static final Pattern STAGING =
-      Pattern.compile("(?<=^|/)(_temporary|\\.spark-staging-[^/]*)/");
+      Pattern.compile("(?<=^|/)(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*)(/|_\\$folder\\$$)");
 
   private final FilePlace place;
 
@@ -48,7 +51,7 @@ final class JobMarks {
     return "_tidemark_parts_" + parts;
   }
 
-  /** Takes note of an object in a folder under the URL. */
+  /** Takes note of an object or a folder under the URL. */
   void add(String name) {
     String folder = folderOf(name);
     Matcher staging = STAGING.matcher(name);

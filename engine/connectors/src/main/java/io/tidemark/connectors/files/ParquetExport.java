@@ -153,7 +153,21 @@ final class ParquetExport implements FileCopies.Output {
 
   /** Of two exports to one place, only one makes the first file. */
   private void create(String name, byte[] contents) {
-    if (!ParquetCopies.forClient(() -> folder.store().create(name, contents))) {
+    boolean isMade;
+    try {
+      isMade = folder.store().create(name, contents);
+    } catch (ObjectStoreFailure e) {
+      // It may have been written all the same. Only a first file can be another export's.
+      boolean isFirst = written.isEmpty();
+      if (!isFirst) {
+        written.add(name);
+      }
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          e.getMessage()
+              + (isFirst && e.isPassing() ? "; that file may have been written nonetheless" : ""));
+    }
+    if (!isMade) {
       throw notEmpty();
     }
     written.add(name);
