@@ -110,6 +110,7 @@ public record SourceProgress(
                 flat.hasTrustedGap,
                 flat.leaderProofs,
                 flat.tailPrints,
+ flat.lastRecords,
                 flat.mirrors,
                 flat.missingKeys),
         flat.newestMillis,
@@ -144,7 +145,8 @@ public record SourceProgress(
         connector instanceof TopicState ? null : connector,
         newestMillis,
         trail,
-        topic.missingKeys());
+        topic.missingKeys(),
+ topic.lastRecords());
   }
 
   /**
@@ -178,5 +180,6 @@ public record SourceProgress(
       @Nullable ConnectorState connector,
       long newestMillis,
       @Nullable Trail trail,
-      @Nullable MissingKeys missingKeys) {}
+      @Nullable MissingKeys missingKeys,
+ long[] lastRecords) {}
 }

@@ -23,6 +23,9 @@ public interface MirrorCheck extends AutoCloseable {
    */
   record Follows(String option) implements Finding {}
 
+  /** One that may be a mirror, which only a user can tell. */
+  record Unproven(String option, String reason) implements Finding {}
+
   /** Not known to be a mirror that has come far enough. */
   record Doubted(String reason) implements Finding {}
 

@@ -184,7 +184,7 @@ public final class Resumptions {
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
     Verdict ofMirror =
-        resume.mirror() == null || progress == null ? null : followMirror(source, progress);
+        resume.mirror() == null || progress == null ? null : followMirror(resume, source, progress);
     if (ofMirror != null) {
       return ofMirror;
     }
@@ -253,7 +253,7 @@ public final class Resumptions {
   }
 
   /** Returns null if the topic is the one that the source has been reading. */
-  private @Nullable Verdict followMirror(Relation.Source source, SourceProgress progress) {
+  private @Nullable Verdict followMirror(Statement.PauseSource resume, Relation.Source source, SourceProgress progress) {
     Relation.Source committed = (Relation.Source) state.history().newestCatalog().get(source.id());
     boolean isStopped = state.whyStopped(source.id()) != null;
     boolean isRedirected = !committed.options().equals(source.options());
@@ -265,14 +265,15 @@ public final class Resumptions {
     if (!isRedirected && !isStopped && watch.isReading(source, progress)) {
       return null;
     }
+    // The planner is about to stop it, which would undo an earlier RESUME.
+    boolean isDue = isStopped || isRedirected || watch.isUnreachable(source.id());
     return switch (watch.compareMirror(source, progress)) {
       case null -> new Wait();
       case MirrorCheck.SameTopic _ -> null;
-      // The planner is about to stop it, which would undo an earlier RESUME.
-      case MirrorCheck.Follows(String option) ->
-          isStopped || isRedirected || watch.isUnreachable(source.id())
-              ? new Follow(option)
-              : new Wait();
+      case MirrorCheck.Follows(String option) -> isDue ? new Follow(option) : new Wait();
+      case MirrorCheck.Unproven(String option, _) when resume.skipsGaps() -> isDue ? new Follow(option) : new Wait();
+      case MirrorCheck.Unproven(_, String reason) ->
+          new Refuse("source %s cannot go on: %s; %s".formatted(source.name(), reason, WayOn.intoUnprovenMirror()));
       case MirrorCheck.Doubted(String reason) ->
           new Refuse("source %s cannot go on: %s".formatted(source.name(), reason));
     };

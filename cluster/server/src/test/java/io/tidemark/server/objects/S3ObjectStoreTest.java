@@ -1,5 +1,7 @@
 package io.tidemark.server.objects;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +23,10 @@ import org.junit.jupiter.api.Test;
 
 /** Its server lists names in no order, and always from the beginning. */
 class S3ObjectStoreTest {
+  private static final String MAKER = "x-amz-meta-tidemark-call";
+
   private final HttpServer server;
+  private volatile List<String> keys = List.of("d", "b", "c", "a");
   private final List<String> checksums = new CopyOnWriteArrayList<>();
 
   /** The headers and parameters that the server answers with 501. */
@@ -31,6 +36,9 @@ class S3ObjectStoreTest {
   private volatile boolean isNameBusy;
 
   private volatile String refusedCall = "";
+
+  /** The metadata of the objects under {@code once/}, whose first write gets no good answer. */
+  private final Map<String, String> makers = new ConcurrentHashMap<>();
 
   S3ObjectStoreTest() throws IOException {
     server =
@@ -99,10 +107,42 @@ class S3ObjectStoreTest {
     }
   }
 
+  @Test
+  void aWriteWhoseAnswerIsLostIsNotTakenForAnothers() {
+    assertThat(store("token").create("once/_SUCCESS", new byte[0])).isTrue();
+    assertThat(store("token").create("once/_SUCCESS", new byte[0])).isFalse();
+  }
+
+  @Test
+  void theMarksOfFoldersAreNamedApartFromTheObjects() {
+    List<String> objects = new ArrayList<>();
+    List<String> folders = new ArrayList<>();
+    keys = List.of("_temporary/0/", "a");
+    store("token").walk("", object -> objects.add(object.name()), folders::add);
+
+    assertThat(objects).containsExactly("f/a");
+    assertThat(folders).containsExactly("f/_temporary/0/");
+  }
+
+  @Test
+  void furtherPrefixesAndKeysTakeNoThreads() {
+    var _ = store("token").list("f", "", 1);
+    int before = Thread.getAllStackTraces().size();
+    for (int i = 0; i < 50; i++) {
+      assertThat(store("token" + i % 25, "p" + i).create("f/a", new byte[1])).isTrue();
+    }
+
+    assertThat(Thread.getAllStackTraces().size()).isLessThan(before + 20);
+  }
+
   private ObjectStore store(String token) {
+    return store(token, "p");
+  }
+
+  private ObjectStore store(String token, String prefix) {
     return ObjectStores.of(
         Map.of(
-            "url", "s3://bucket/p",
+            "url", "s3://bucket/" + prefix,
             "endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
             "access_key_id", "id",
             "secret_access_key", "secret",
@@ -124,6 +164,15 @@ class S3ObjectStoreTest {
         exchange.getResponseBody().write(error);
         return;
       }
+      if (path.contains("/once/") && exchange.getRequestMethod().equals("HEAD")) {
+        exchange.getResponseHeaders().add(MAKER, makers.get(path));
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      } else if (path.contains("/once/")) {
+        String maker = String.valueOf(exchange.getRequestHeaders().getFirst(MAKER));
+        exchange.sendResponseHeaders(makers.putIfAbsent(path, maker) == null ? 500 : 412, -1);
+        return;
+      }
       if (exchange.getRequestMethod().equals("PUT")) {
         String call = exchange.getRequestHeaders().getFirst("Amz-sdk-invocation-id");
         if (isNameBusy || call.equals(refusedCall)) {
@@ -137,8 +186,8 @@ class S3ObjectStoreTest {
         return;
       }
       byte[] listing =
-          Stream.of("d", "b", "c", "a")
-              .map("<Contents><Key>p/f/%s</Key></Contents>"::formatted)
+          keys.stream()
+              .map("<Contents><Key>p/f/%s</Key><Size>1</Size></Contents>"::formatted)
               .collect(joining("", "<ListBucketResult>", "</ListBucketResult>"))
               .getBytes(UTF_8);
       exchange.sendResponseHeaders(200, listing.length);

@@ -77,7 +77,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
           throw gap;
         });
     if (listing.files.isEmpty()) {
-      throw ObjectStoreFailure.unreadable("there is no .parquet file at " + place);
+      throw ObjectStoreFailure.unreadable(place.withoutFiles());
     }
     return listing.files;
   }

@@ -93,7 +93,13 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   @Override
   public @Nullable String whyHeld(Relation.Source unused) {
     Outcome known = last;
-    return known == null || known.failure == null ? null : known.failure.getMessage();
+    if (known == null) {
+      return null;
+    } else if (known.failure != null) {
+      return known.failure.getMessage();
+    }
+    // A prefix that is yet to be filled looks like a mistyped one, so this refuses nothing.
+    return known.files == null ? source.place().withoutFiles() : null;
   }
 
   @Override

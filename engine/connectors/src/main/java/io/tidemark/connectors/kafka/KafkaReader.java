@@ -254,6 +254,13 @@ final class KafkaReader implements TopicReader {
   }
 
   @Override
+  public long lastRecord(int partition) {
+    synchronized (partitions) {
+      return partitions.get(partition).print.last().packed();
+    }
+  }
+
+  @Override
   public void expect(int partition, int mark) {
     synchronized (partitions) {
       partitions.get(partition).expect(mark);

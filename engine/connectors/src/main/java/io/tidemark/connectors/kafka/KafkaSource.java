@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.catalog.KeyOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;
@@ -188,11 +189,12 @@ public record KafkaSource(
   }
 
   /** Begins to compare the topic with what the source has read of another. */
-  public MirrorCheck checkAsMirror(StreamProgress read, Surroundings surroundings) {
+  public MirrorCheck checkAsMirror(Relation.Source source, StreamProgress read, Surroundings surroundings) {
     KafkaSource bare =
         new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE, null);
     return new TailComparison(
         read,
+        source.options().containsKey("timestamp_column") || KeyOrder.isByRecordTime(source),
         mirrors,
         KafkaMonitor.start(
             new TopicLink(bare.address(), LinkThreads.Job.MONITOR, surroundings),

@@ -1,5 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.MirroredTail.Objection;
+import io.tidemark.connectors.records.LastRecord;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;
@@ -22,22 +29,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads from a topic the records that a source has committed {@link TailPrint}s of. */
 final class TailComparison implements MirrorCheck, SourceReader.Sink {
+  static final String NOT_COMPARED = "the mirror cannot be compared with what the source has counted: ";
+
   private static final long FIRST_ANSWER_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
   private static final int EVENTS_PER_STEP = 10_000;
 
+  /** So many offsets after the source's, of all partitions together, are searched for repeats. */
+  private static final int LOOK_AHEAD = 250_000;
+
   private final StreamProgress read;
-  private final long[] committed;
+  private final boolean readsTimes;
   private final Mirrors mirrors;
   private final SourceMonitor monitor;
   private final SourceReader reader;
   private final Clock clock;
   private final long beganNanos;
-  private final SortedMap<Integer, TailPrint> prints = new TreeMap<>();
+  private final List<MirroredTail> tails = new ArrayList<>();
+
+  /** For the partitions that are read, where that ends. */
+  private final SortedMap<Integer, Long> limits = new TreeMap<>();
+
   private @Nullable String topicId;
 
   TailComparison(
       StreamProgress read,
+      boolean readsTimes,
       Mirrors mirrors,
       SourceMonitor monitor,
       Function<RawRecords, SourceReader> readers,
@@ -46,9 +63,9 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     this.mirrors = mirrors;
     this.monitor = monitor;
     this.clock = clock;
-    committed = Arrays.copyOf(TopicState.of(read.connector()).tailPrints(), read.offsets().length);
+    this.readsTimes = readsTimes;
     reader =
-        readers.apply((partition, record) -> requireNonNull(prints.get(partition)).add(record));
+        readers.apply((partition, record) -> tails.get(partition).add(record));
     beganNanos = clock.nanos();
   }
 
@@ -73,23 +90,25 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
       return new Doubted(
           "the mirror has %d of the %d partitions".formatted(found.ends().length, offsets.length));
     }
+    TopicState state = TopicState.of(read.connector());
+    long[] prints = Arrays.copyOf(state.tailPrints(), offsets.length);
+    long[] lasts = Arrays.copyOf(state.lastRecords(), offsets.length);
     for (int p = 0; p < offsets.length; p++) {
-      if (found.ends()[p] < offsets[p]) {
+      long end = found.ends()[p];
+      if (end < offsets[p]) {
         return new Doubted(
             "the mirror has not reached offset %d of partition %d, but ends at %d; try again later, or restore an earlier point"
-                .formatted(offsets[p], p, found.ends()[p]));
+                .formatted(offsets[p], p, end));
       }
-      // Without a print, the source must have counted nothing.
-      long first =
-          committed[p] == 0 ? read.origins()[p] : TailPrint.firstOffsetOf(committed[p], offsets[p]);
-      if (first == offsets[p]) {
-        continue;
-      } else if (first < found.starts()[p]) {
-        return notCompared("it no longer has offset %d of partition %d".formatted(first, p));
+      var counted = new MirroredTail.Counted(p, read.origins()[p], offsets[p], prints[p], new LastRecord(lasts[p]));
+      MirroredTail tail = new MirroredTail(counted, found.starts()[p], end, found.cleanup().compacts());
+      tails.add(tail);
+      if (tail.from() < offsets[p]) {
+        long limit = Math.min(end, offsets[p] + LOOK_AHEAD / offsets.length);
+        limits.put(p, limit);
+        reader.seek(found.identity(), p, tail.from());
+        reader.limit(p, limit);
       }
-      prints.put(p, new TailPrint());
-      reader.seek(found.identity(), p, first);
-      reader.limit(p, offsets[p]);
     }
     topicId = found.identity();
     return null;
@@ -104,31 +123,41 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     if (trouble != null) {
       return notCompared(trouble);
     }
-    boolean isOver = true;
-    for (Map.Entry<Integer, TailPrint> each : prints.entrySet()) {
-      int p = each.getKey();
-      boolean hasEnded = reader.position(p) >= read.offsets()[p];
-      isOver &= hasEnded;
-      if (committed[p] == 0 && each.getValue().packed() != 0) {
-        return notCompared(
-            "the source has no checksum of partition %d, since it has counted nothing there under this release"
-                .formatted(p));
-      } else if (hasEnded && each.getValue().packed() != committed[p]) {
-        return new Doubted(
-            "the mirror's records before offset %d of partition %d differ from those that the source has counted"
-                .formatted(read.offsets()[p], p));
-      }
+    boolean isLate = clock.nanos() - beganNanos > PATIENCE_NANOS;
+    if (!limits.keySet().stream().allMatch(p -> tails.get(p).isJudgedAt(reader.position(p)))) {
+      return isLate ? notCompared("its brokers give no records") : null;
     }
-    if (isOver) {
-      return new Follows(mirrors.then(read.identity(), id, read.offsets()));
+    List<Objection> objections =
+        Stream.concat(tails.stream().map(MirroredTail::objection), Stream.ofNullable(aboutTimes()))
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(each -> !each.isCertain()))
+            .toList();
+    String option = mirrors.then(read.identity(), id, read.offsets());
+    if (!objections.isEmpty()) {
+      Objection worst = objections.getFirst();
+      return worst.isCertain() ? new Doubted(worst.reason()) : new Unproven(option, worst.reason());
     }
-    return clock.nanos() - beganNanos > PATIENCE_NANOS
-        ? notCompared("its brokers give no records")
+    return isLate || limits.entrySet().stream().allMatch(each -> reader.position(each.getKey()) >= each.getValue())
+        ? new Follows(option)
         : null;
   }
 
+  /** Other times would move the events that are yet to be read, and all those of a backfill. */
+  private @Nullable Objection aboutTimes() {
+    if (!readsTimes || Arrays.equals(read.origins(), read.offsets())) {
+      return null;
+    } else if (tails.stream().anyMatch(MirroredTail::hasOtherTime)) {
+      return new Objection(
+          "the mirror's records have other times than the original's, and the source reads those; mirror the topic with its times, or create a new source",
+          true);
+    }
+    return tails.stream().anyMatch(MirroredTail::showsTime)
+        ? null
+        : MirroredTail.unproven("no record shows whether it keeps the times, which the source reads");
+  }
+
   private static Finding notCompared(String reason) {
-    return new Doubted("the mirror cannot be compared with what the source has counted: " + reason);
+    return new Doubted(NOT_COMPARED + reason);
   }
 
   @Override

@@ -4,7 +4,8 @@ import io.tidemark.types.codec.Hashing;
 
 /**
  * A checksum of the last few records read of a partition: their offsets, keys and values. Times and
- * headers are left out, since mirrors may change those. Prints are stored, so this must not change.
+ * headers are left out, since mirrors may change those. Only its {@link LastRecord} has a time.
+ * Prints are stored, so this must not change.
  */
 public final class TailPrint {
   /** How many records of a slice it covers. */
@@ -15,6 +16,9 @@ public final class TailPrint {
   private long firstOffset;
   private int records;
   private int sum;
+  private int lastChecksum;
+  private long lastMillis;
+  private long lastOffset;
 
   public void clear() {
     records = 0;
@@ -23,13 +27,21 @@ public final class TailPrint {
 
   public void add(RawRecord record) {
     firstOffset = records++ == 0 ? record.offset : firstOffset;
+    lastChecksum = (int) ((hashOf(record) * (2 * record.offset + 1)) >>> Integer.SIZE);
+    lastMillis = record.timeMillis;
+    lastOffset = record.offset;
+    sum += lastChecksum;
+  }
+
+  /** Returns a hash of a record's key and value. */
+  public static long hashOf(RawRecord record) {
     long key =
         record.keyLength < 0 ? 0 : Hashing.hash(record.bytes, record.keyStart, record.keyLength);
     long value =
         record.valueLength < 0
             ? 0
             : Hashing.hash(record.bytes, record.valueStart, record.valueLength);
-    sum += (int) (((value + 31 * key) * (2 * record.offset + 1)) >>> Integer.SIZE);
+    return value + 31 * key;
   }
 
   /**
@@ -42,6 +54,17 @@ public final class TailPrint {
     firstOffset = records == 0 ? later.firstOffset : firstOffset;
     records += later.records;
     sum += later.sum;
+    if (later.records > 0) {
+      lastChecksum = later.lastChecksum;
+      lastMillis = later.lastMillis;
+      lastOffset = later.lastOffset;
+    }
+  }
+
+  public LastRecord last() {
+    return records == 0
+        ? new LastRecord(0)
+        : LastRecord.of(lastChecksum, lastMillis, records, lastOffset);
   }
 
   /** Returns the sum and the low half of the first offset, or 0 if it covers no record. */

@@ -156,7 +156,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
         .map(MirrorCheck::failed)
         .orElseGet(() ->
             !SlotOptions.areIn(source) && typeOf(source) instanceof KafkaSource kafka
-                ? noted(kafka.checkAsMirror(read, surroundings))
+                ? noted(kafka.checkAsMirror(source, read, surroundings))
                 : Connectors.super.checkMirror(source, read));
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.topic;
 
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -125,17 +126,17 @@ public final class TopicKeeper implements ProgressKeeper {
         gaps.oweComparison(before),
         monitor.leaderProofs(
             read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)),
-        tailPrints(epoch, before, live),
+        updated(before == null ? new long[0] : before.tailPrints(), epoch, live, TopicReport.Tail::print),
+        updated(before == null ? new long[0] : before.lastRecords(), epoch, live, TopicReport.Tail::lastRecord),
         Mirrors.of(epoch.source().options()).followed().size(),
         gaps.missingKeys(before));
   }
 
-  private static long[] tailPrints(
-      Epoch epoch, @Nullable TopicState before, List<TopicReport> live) {
+  private static long[] updated(long[] before, Epoch epoch, List<TopicReport> live, ToLongFunction<TopicReport.Tail> part) {
     long[] prints =
-        Arrays.copyOf(before == null ? new long[0] : before.tailPrints(), epoch.offsets().length);
+        Arrays.copyOf(before, epoch.offsets().length);
     live.forEach(
-        report -> report.tailPrints().forEach((partition, print) -> prints[partition] = print));
+        report -> report.tailPrints().forEach((partition, tail) -> prints[partition] = part.applyAsLong(tail)));
     return prints;
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a cursor's marks, its needs and the holes that it has met, from one reader to the next. */
 public final class TopicMemory implements ReaderMemory {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
-  private final SortedMap<Integer, Long> prints = new TreeMap<>();
+  private final SortedMap<Integer, TopicReport.Tail> prints = new TreeMap<>();
   private NeededRecords needs = NeededRecords.NONE;
   private Places expected = new Places(new long[0], new int[0]);
 
@@ -112,7 +112,7 @@ public final class TopicMemory implements ReaderMemory {
       for (int partition : marks.keySet()) {
         long print = open.tailPrint(partition);
         if (print != 0) {
-          prints.put(partition, print);
+          prints.put(partition, new TopicReport.Tail(print, open.lastRecord(partition)));
         }
       }
     }

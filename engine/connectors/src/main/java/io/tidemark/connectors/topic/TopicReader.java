@@ -33,6 +33,11 @@ public interface TopicReader extends SourceReader {
     return 0;
   }
 
+  /** Returns that print's {@link io.tidemark.connectors.records.LastRecord}. */
+  default long lastRecord(int partition) {
+    return 0;
+  }
+
   /**
    * Has reading fail if the log before these places is not the one that their marks were taken of.
    * Only what is fetched afterwards is checked.

@@ -24,6 +24,10 @@ class JobMarksTest {
         "''           | a/#0 a/#1 a/=1 a/=2                | mixed",
         "_a.parquet   | _a.parquet/#0                      | is not whole",
         "''           | 1.parquet _temporary/0/2.parquet   | /lake/_temporary/ shows",
+        "''           | 1.parquet _temporary_$folder$      | /lake/_temporary_$folder$ shows",
+        "''           | 1.parquet __magic_job-7/x.pending  | /lake/__magic_job-7/ shows",
+        "''           | 1.parquet .hive-staging_7/x        | /lake/.hive-staging_7/ shows",
+        "*.parquet    | 1.parquet                          | a URL takes no pattern",
         "''           | a/d=1/1.parquet a/.spark-staging-7/x | /lake/a/.spark-staging-7/ shows"
       })
   void aJobThatIsNotWholeIsRefusedByName(String file, String names, String message) {

@@ -58,6 +58,11 @@ public record FilePlace(Map<String, String> store, String name) {
     return url + (url.endsWith("/") ? "" : "/") + object;
   }
 
+  /** Returns the words for a URL under which nothing is to be read. */
+  public String withoutFiles() {
+    return "there is no .parquet file at " + this;
+  }
+
   /** Leaves out the options, some of which are secrets. */
   @Override
   public String toString() {

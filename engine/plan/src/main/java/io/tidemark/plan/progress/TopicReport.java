@@ -18,12 +18,15 @@ import java.util.stream.Stream;
  */
 public record TopicReport(
     SortedMap<Integer, Integer> marks,
-    SortedMap<Integer, Long> tailPrints,
+    SortedMap<Integer, Tail> tailPrints,
     LogHoles holes,
     GapReport gaps,
     List<UnfilledColumn> unfilled)
     implements ReaderReport {
   private static final TopicReport EMPTY = new TopicReport(LogHoles.NONE, List.of());
+
+  /** See {@link TopicState#tailPrints} and {@link TopicState#lastRecords}. */
+  public record Tail(long print, long lastRecord) {}
 
   public TopicReport(LogHoles holes, List<UnfilledColumn> unfilled) {
     this(

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases
  *     up to 0.5.0 stored.
  * @param tailPrints checksums of each partition's last records, by which a mirror is known, or 0
+ * @param lastRecords the same of the very last one, with its time. Releases up to 0.6.0 kept none.
  * @param mirrors how many the source had followed when the marks and proofs were made
  * @param missingKeys null if there have been none, and no loss has been accepted
  */
@@ -47,6 +48,7 @@ public record TopicState(
     boolean hasTrustedGap,
     @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
     long[] tailPrints,
+    long[] lastRecords,
     int mirrors,
     @Nullable MissingKeys missingKeys)
     implements ConnectorState, TopicStateBuilder.With {
@@ -64,6 +66,7 @@ public record TopicState(
         null,
         false,
         null,
+        new long[0],
         new long[0],
         0,
         null);

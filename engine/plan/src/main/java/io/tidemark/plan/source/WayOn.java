@@ -39,6 +39,12 @@ public final class WayOn {
         .formatted(ALTER_SOURCE);
   }
 
+  /** Returns the clause that ends the report of a mirror which may be exact. */
+  public static String intoUnprovenMirror() {
+    return "if you know that it has the original's records at the same offsets, run %s RESUME WITH (mirror = 'same_offsets', history = 'available')"
+        .formatted(ALTER_SOURCE);
+  }
+
   /** Returns the clause that ends the report of records which are gone. */
   public static String pastGap() {
     return "to go on without them, run %s RESUME WITH (history = 'available')"

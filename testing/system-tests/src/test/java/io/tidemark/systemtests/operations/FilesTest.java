@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import java.nio.file.attribute.FileTime;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
 import static io.tidemark.systemtests.operations.ParquetRig.source;
@@ -255,6 +256,50 @@ class FilesTest {
     Files.move(aside, large, StandardCopyOption.REPLACE_EXISTING);
     run(sql, totals("again", "changing"));
     assertThat(run(sql, "TABLE again")).isEqualTo(totalsOf(30_001));
+  }
+
+  @Test
+  void aLargeFileThatIsWrittenAgainIsNamedAndEachAdvisedWayGoesOn() throws Exception {
+    Path folder = dir.resolve("touched");
+    writeIds(folder.resolve("small.parquet"), 0, 100);
+    Path large = writeIds(folder.resolve("large.parquet"), 100, 30_000);
+    run(sql, source("touched", "id bigint", folder));
+    run(sql, totals("untouched", "touched"));
+    FileTime first = Files.getLastModifiedTime(large);
+    String available = totals("partial WITH (history = 'available')", "touched");
+
+    Files.setLastModifiedTime(large, FileTime.fromMillis(0));
+    assertFails(sql, available, "55000", "large.parquet has been written again");
+    Files.setLastModifiedTime(large, first);
+    run(sql, totals("retouched", "touched"));
+    assertThat(run(sql, "TABLE retouched")).isEqualTo(totalsOf(30_000));
+
+    Files.setLastModifiedTime(large, FileTime.fromMillis(0));
+    run(sql, "ALTER SOURCE touched SET (expired_files = 'large.parquet')");
+    run(sql, available);
+    assertThat(run(sql, "TABLE partial")).isEqualTo(totalsOf(100));
+
+    run(sql, "ALTER SOURCE touched SET (skip_files = 'large.parquet', expired_files = '')");
+    run(sql, "ALTER SOURCE touched SET (skip_files = '')");
+    run(sql, totals("untouched", "touched").replace("CREATE", "CREATE OR REPLACE"));
+    assertThat(run(sql, "TABLE untouched")).isEqualTo(totalsOf(30_000));
+  }
+
+  @Test
+  void aSourceSaysThatItHasNoFileAndWaitsForAJobThatHasOnlyFolders() throws Exception {
+    Path folder = dir.resolve("awaited");
+    Path staging = Files.createDirectories(folder.resolve("_temporary/0"));
+    String error = "SELECT coalesce(error LIKE '%%%s%%', false) FROM tidemark.sources WHERE name = 'awaited'";
+    run(sql, source("awaited", "id bigint", folder));
+    run(sql, totals("arrived", "awaited"));
+    await(sql, error.formatted("there is no .parquet file"), "t");
+
+    writeIds(folder.resolve("0.parquet"), 0, 100);
+    await(sql, error.formatted("_temporary/ shows"), "t");
+    Files.delete(staging);
+    Files.delete(folder.resolve("_temporary"));
+    await(sql, "TABLE arrived", totalsOf(100));
+    await(sql, error.formatted(""), "f");
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LostRegionTest {
   private static final String FOLLOW = "ALTER SOURCE orders RESUME WITH (mirror = 'same_offsets')";
   private static final String TOTALS = "SELECT n || ' ' || total FROM revenue";
+  private static final long FIRST_MILLIS = System.currentTimeMillis();
 
   @TempDir Path dir;
 
@@ -107,6 +108,51 @@ class LostRegionTest {
   }
 
   @Test
+  void aMirrorNeedsTheTimesThatAreReadAndTheUsersWordForWhatHasExpired() throws Exception {
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
+        LocalCluster cluster =
+            LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1));
+        Connection sql = cluster.connect(0)) {
+      kafka.createTopic("orders", 3);
+      produce(kafka, 0, 100, id -> id);
+      run(
+          sql,
+          "CREATE SOURCE orders (id bigint, at timestamptz) WITH (connector = 'kafka', brokers = '%s', topic = 'orders', format = 'json', timestamp_column = 'at')"
+              .formatted(kafka.address()));
+      run(
+          sql,
+          "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total, max(at) FROM orders");
+      await(sql, TOTALS, totalsOf(100));
+      run(sql, "ALTER SOURCE orders PAUSE");
+      String vouched = FOLLOW.replace(")", ", history = 'available')");
+
+      recreate(kafka, Map.of("message.timestamp.type", "LogAppendTime"));
+      produce(kafka, 0, 100, id -> id);
+      assertRefused(sql, FOLLOW, "other times");
+      assertRefused(sql, vouched, "other times");
+
+      recreate(kafka);
+      produce(kafka, 0, 100, id -> id);
+      produce(kafka, 80, 110, id -> id);
+      assertRefused(sql, FOLLOW, "at offset 49 of partition 0 again at 59");
+
+      recreate(kafka);
+      produce(kafka, 0, 110, id -> id);
+      kafka.expire("orders", 50);
+      assertRefused(sql, FOLLOW, vouched.replace("orders", "public.orders"));
+      run(sql, vouched);
+      await(sql, TOTALS, totalsOf(110));
+    }
+  }
+
+  private static void recreate(KafkaBroker kafka, Map<String, String> settings) throws Exception {
+    try (Admin admin = kafka.admin()) {
+      admin.deleteTopics(List.of("orders")).all().get();
+    }
+    kafka.createTopic("orders", 3, settings);
+  }
+
+  @Test
   void aPausedRestoreStaysAtItsMomentUntilItsSourceIsResumed() throws Exception {
     Path backup = dir.resolve("backup");
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
@@ -159,10 +205,7 @@ class LostRegionTest {
   }
 
   private static void recreate(KafkaBroker broker) throws Exception {
-    try (Admin admin = broker.admin()) {
-      admin.deleteTopics(List.of("orders")).all().get();
-    }
-    broker.createTopic("orders", 3);
+    recreate(broker, Map.of());
   }
 
   /** The last partition stays empty. */
@@ -176,7 +219,7 @@ class LostRegionTest {
         var _ =
             producer.send(
                 new ProducerRecord<>(
-                    "orders", id % 2, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
+                    "orders", id % 2, FIRST_MILLIS + id, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
       }
     }
   }
