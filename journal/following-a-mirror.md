@@ -25,6 +25,8 @@ In a CPU profile of the main job, on one overloaded node at 550,000 events a sec
 
 It is evidence and not proof. A mirror whose last records are all equal to the original's, at the same offsets, passes whatever lies before them.
 
+Leaving times out, and having one checksum for several records, were both mistakes: see [N90](bugs/N90-mirror-with-other-times.md) and [N87](bugs/N87-quiet-partition-bars-a-mirror.md).
+
 ## Which log it is afterwards
 
 The log's identity is in the progress, in the cuts and in the checks of moves. Changing it would have voided the cuts, and made every earlier count one of "another log". So the source keeps its identity, and an option lists the topics that it has followed, with the offsets at which it did. The link to the brokers translates the id.

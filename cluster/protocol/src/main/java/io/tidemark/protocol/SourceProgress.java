@@ -110,7 +110,7 @@ public record SourceProgress(
                 flat.hasTrustedGap,
                 flat.leaderProofs,
                 flat.tailPrints,
- flat.lastRecords,
+                flat.lastRecords,
                 flat.mirrors,
                 flat.missingKeys),
         flat.newestMillis,
@@ -146,7 +146,7 @@ public record SourceProgress(
         newestMillis,
         trail,
         topic.missingKeys(),
- topic.lastRecords());
+        topic.lastRecords());
   }
 
   /**
@@ -181,5 +181,5 @@ public record SourceProgress(
       long newestMillis,
       @Nullable Trail trail,
       @Nullable MissingKeys missingKeys,
- long[] lastRecords) {}
+      long[] lastRecords) {}
 }

@@ -253,7 +253,8 @@ public final class Resumptions {
   }
 
   /** Returns null if the topic is the one that the source has been reading. */
-  private @Nullable Verdict followMirror(Statement.PauseSource resume, Relation.Source source, SourceProgress progress) {
+  private @Nullable Verdict followMirror(
+      Statement.PauseSource resume, Relation.Source source, SourceProgress progress) {
     Relation.Source committed = (Relation.Source) state.history().newestCatalog().get(source.id());
     boolean isStopped = state.whyStopped(source.id()) != null;
     boolean isRedirected = !committed.options().equals(source.options());
@@ -271,9 +272,12 @@ public final class Resumptions {
       case null -> new Wait();
       case MirrorCheck.SameTopic _ -> null;
       case MirrorCheck.Follows(String option) -> isDue ? new Follow(option) : new Wait();
-      case MirrorCheck.Unproven(String option, _) when resume.skipsGaps() -> isDue ? new Follow(option) : new Wait();
+      case MirrorCheck.Unproven(String option, _) when resume.skipsGaps() ->
+          isDue ? new Follow(option) : new Wait();
       case MirrorCheck.Unproven(_, String reason) ->
-          new Refuse("source %s cannot go on: %s; %s".formatted(source.name(), reason, WayOn.intoUnprovenMirror()));
+          new Refuse(
+              "source %s cannot go on: %s; %s"
+                  .formatted(source.name(), reason, WayOn.intoUnprovenMirror()));
       case MirrorCheck.Doubted(String reason) ->
           new Refuse("source %s cannot go on: %s".formatted(source.name(), reason));
     };

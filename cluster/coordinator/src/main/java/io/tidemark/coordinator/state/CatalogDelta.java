@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
+import io.tidemark.plan.source.FileList;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -69,7 +71,7 @@ public record CatalogDelta(
         new Catalog(
             later.version(),
             later.nextId(),
-            relations,
+            withLists(relations, earlier, FileList::since),
             builds,
             users,
             later.suspended(),
@@ -97,7 +99,11 @@ public record CatalogDelta(
       ungranted.forEach(granted::remove);
       granted.putAll(own.granted());
     }
-    List<Relation> all = join(earlier.userRelations(), own.userRelations(), relations);
+    List<Relation> all =
+        join(
+            earlier.userRelations(),
+            withLists(own.userRelations(), earlier, FileList::after),
+            relations);
     SortedMap<RelationId, List<RelationId>> versions = new TreeMap<>(earlier.earlierVersions());
     versions.putAll(own.earlierVersions());
     versions.keySet().retainAll(all.stream().map(Relation::id).collect(Collectors.toSet()));
@@ -116,6 +122,20 @@ public record CatalogDelta(
         own.backups(),
         own.timeResets(),
         access == null ? accessOfOldRecord(earlier.access()) : access.after(earlier.access()));
+  }
+
+  /** Combines the sources' lists of files with those that they have in the earlier catalog. */
+  private static List<Relation> withLists(
+      List<Relation> relations, Catalog earlier, BinaryOperator<FileList> combine) {
+    return relations.stream()
+        .map(each ->
+            each instanceof Relation.Source source
+                    && source.files() != null
+                    && earlier.find(source.id()).orElse(null) instanceof Relation.Source old
+                    && old.files() != null
+                ? source.withFiles(combine.apply(source.files(), old.files()))
+                : each)
+        .toList();
   }
 
   private Access accessOfOldRecord(Access earlier) {

@@ -1,15 +1,19 @@
 package io.tidemark.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.DefaultRights;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Schema;
 import io.tidemark.plan.rights.User;
+import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -92,6 +96,38 @@ class CatalogGrowthTest {
     assertThat(Codec.encode(logged(larger, large))).hasSizeLessThan(1000);
     var _ = logged(large, Catalog.EMPTY);
     var _ = logged(Catalog.EMPTY, large);
+  }
+
+  @Test
+  void theVersionsOfAListOfFilesShareTheirPartsInTheLogAndOnTheHeap() {
+    Catalog before = withFiles(100);
+    Catalog after = withFiles(101);
+
+    assertThat(Codec.encode(logged(before, after))).hasSizeLessThan(13_000);
+    assertThat(firstPartOf(Codec.decode(Codec.encode(after), Catalog.class)))
+        .isSameAs(firstPartOf(before));
+    var _ = logged(after, before);
+  }
+
+  private static Catalog withFiles(int parts) {
+    FileList files =
+        FileList.of(
+            IntStream.range(0, parts)
+                .mapToObj(i -> new FileList.Part(new byte[10_000 + i]))
+                .toList());
+    return Catalog.EMPTY.adding(
+        new Relation.Source(
+                new RelationId(Catalog.EMPTY.nextId()),
+                RelationHeader.inPublic("lake"),
+                List.of(),
+                List.of(),
+                Map.of(),
+                false)
+            .withFiles(files));
+  }
+
+  private static FileList.Part firstPartOf(Catalog catalog) {
+    return requireNonNull(catalog.sources().getFirst().files()).parts().getFirst();
   }
 
   @Test

@@ -1,12 +1,9 @@
 package io.tidemark.server.objects;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.TreeMap;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,7 +19,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -152,7 +152,11 @@ final class S3ObjectStore implements ObjectStore {
         name,
         s3 -> {
           try {
-            var _ = with(Extra.CONTENT_MD5, md5, sum -> patiently(() -> put(s3, name, contents, sum, maker)));
+            var _ =
+                with(
+                    Extra.CONTENT_MD5,
+                    md5,
+                    sum -> patiently(() -> put(s3, name, contents, sum, maker)));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() != EXISTS) {
@@ -184,9 +188,15 @@ final class S3ObjectStore implements ObjectStore {
     }
   }
 
-  private PutObjectResponse put(S3Client s3, String name, byte[] contents, @Nullable String md5, String maker) {
+  private PutObjectResponse put(
+      S3Client s3, String name, byte[] contents, @Nullable String md5, String maker) {
     return s3.putObject(
-        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5).metadata(Map.of(MAKER, maker)),
+        put ->
+            put.bucket(bucket)
+                .key(prefix + name)
+                .ifNoneMatch("*")
+                .contentMD5(md5)
+                .metadata(Map.of(MAKER, maker)),
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream"));
   }

@@ -1,7 +1,5 @@
 package io.tidemark.server.objects;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,10 +12,11 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -142,11 +141,16 @@ class S3ObjectStoreTest {
   private ObjectStore store(String token, String prefix) {
     return ObjectStores.of(
         Map.of(
-            "url", "s3://bucket/" + prefix,
-            "endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
-            "access_key_id", "id",
-            "secret_access_key", "secret",
-            "session_token", token));
+            "url",
+            "s3://bucket/" + prefix,
+            "endpoint",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "access_key_id",
+            "id",
+            "secret_access_key",
+            "secret",
+            "session_token",
+            token));
   }
 
   private void answer(HttpExchange exchange) throws IOException {

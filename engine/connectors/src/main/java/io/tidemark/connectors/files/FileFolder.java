@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ record FileFolder(FilePlace place, ObjectStore store) {
     return HIDDEN.matcher(name.substring(place.name().length())).find();
   }
 
-  Listing list() {
+  /** Shows each file to one who may refuse it, before that takes memory. */
+  Listing list(Consumer<ObjectStore.Version> admit) {
     JobMarks marks = new JobMarks(place);
     List<ObjectStore.Version> files = new ArrayList<>();
     store.walk(
@@ -46,6 +48,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
                 "%s belongs to a table of Delta Lake, Hudi or Iceberg, whose files also hold deleted rows; export the table as plain Parquet"
                     .formatted(place.urlOf(object.name())));
           } else if (FilePlace.isParquet(object.name()) && !isHidden(object.name(), place)) {
+            admit.accept(object);
             files.add(object);
             checkCount(files.size());
           }
@@ -67,7 +70,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
 
   /** Returns the files, unless there is none or some job's are not all there. */
   List<ObjectStore.Version> listWhole() {
-    Listing listing = list();
+    Listing listing = list(_ -> {});
     JobMarks.Gaps gaps = listing.marks.gaps(_ -> false);
     Stream.concat(
             Stream.of(gaps.ofExports()), listing.files.stream().map(file -> gaps.of(file.name())))

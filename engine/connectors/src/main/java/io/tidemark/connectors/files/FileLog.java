@@ -3,6 +3,7 @@ package io.tidemark.connectors.files;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tidemark.connectors.OffsetSet;
 import io.tidemark.connectors.parquet.ValueRanges;
@@ -38,9 +39,17 @@ import org.jspecify.annotations.Nullable;
 final class FileLog {
   private static final int FORMAT = 1;
 
-  /** All readers and monitors of a node share them. The keys are compared by identity. */
-  private static final Map<FileList, FileLog> UNPACKED =
-      CacheBuilder.newBuilder().weakKeys().<FileList, FileLog>build().asMap();
+  private static final int FILES_PER_PART = 256;
+
+  /**
+   * All readers and monitors of a node share them, while any uses them. The keys are compared by
+   * identity.
+   */
+  private static final Map<FileList, FileLog> IN_USE =
+      CacheBuilder.newBuilder().weakKeys().weakValues().<FileList, FileLog>build().asMap();
+
+  private static final Map<FileList.Part, List<FoundFile>> UNPACKED =
+      CacheBuilder.newBuilder().weakKeys().<FileList.Part, List<FoundFile>>build().asMap();
 
   final List<FoundFile> files;
   private final List<List<Piece>> partitions;
@@ -92,7 +101,14 @@ final class FileLog {
   static FileLog of(@Nullable FileList list, int partitions) {
     return list == null
         ? new FileLog(List.of(), partitions)
-        : UNPACKED.computeIfAbsent(list, _ -> new FileLog(unpack(list), partitions));
+        : IN_USE.computeIfAbsent(
+            list,
+            _ ->
+                new FileLog(
+                    list.parts().stream()
+                        .flatMap(part -> UNPACKED.computeIfAbsent(part, FileLog::unpack).stream())
+                        .toList(),
+                    partitions));
   }
 
   long endOf(int partition) {
@@ -138,7 +154,16 @@ final class FileLog {
     return OffsetSet.of(gone).gaps();
   }
 
-  FileList pack() {
+  static FileList pack(List<FoundFile> files) {
+    List<List<FoundFile>> parts = Lists.partition(files, FILES_PER_PART);
+    FileList list = FileList.of(parts.stream().map(FileLog::packPart).toList());
+    for (int i = 0; i < parts.size(); i++) {
+      UNPACKED.putIfAbsent(list.parts().get(i), List.copyOf(parts.get(i)));
+    }
+    return list;
+  }
+
+  private static FileList.Part packPart(List<FoundFile> files) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (var out = new DataOutputStream(new BufferedOutputStream(new ZstdOutputStream(bytes)))) {
       out.writeByte(FORMAT);
@@ -164,16 +189,14 @@ final class FileLog {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    FileList list = new FileList(bytes.toByteArray());
-    UNPACKED.put(list, this);
-    return list;
+    return new FileList.Part(bytes.toByteArray());
   }
 
-  private static List<FoundFile> unpack(FileList list) {
+  private static List<FoundFile> unpack(FileList.Part part) {
     try (var in =
         new DataInputStream(
             new BufferedInputStream(
-                new ZstdInputStream(new ByteArrayInputStream(list.packed()))))) {
+                new ZstdInputStream(new ByteArrayInputStream(part.packed()))))) {
       if (in.readByte() != FORMAT) {
         throw new InvariantViolation("a later release has written a source's list of files");
       }

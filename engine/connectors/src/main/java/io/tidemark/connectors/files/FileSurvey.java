@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class FileSurvey {
   private final FileInspector inspector;
   private final Compactions compactions;
   private final RepeatedUploads uploads;
+  private final ListRoom.Claim room;
   private final Executor pool;
 
   /** What the footers said that no list has taken, so that they are read once. */
@@ -56,7 +58,8 @@ final class FileSurvey {
       List<SourceMonitor.Doubt> doubts,
       @Nullable ObjectStoreFailure failure) {}
 
-  FileSurvey(FilesSource source, SourceType.Surroundings surroundings) {
+  FileSurvey(FilesSource source, ListRoom.Claim room, SourceType.Surroundings surroundings) {
+    this.room = room;
     this.source = source;
     folder = source.folderIn(surroundings);
     inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
@@ -74,9 +77,23 @@ final class FileSurvey {
    */
   Result look(
       FileLog log, long[] offsets, int countersBefore, boolean retries, BooleanSupplier isOver) {
+    long listedBytes = ListRoom.bytesOf(log.files);
+    room.set(listedBytes);
+    try {
+      return compare(log, offsets, countersBefore, retries, isOver);
+    } catch (RuntimeException e) {
+      room.set(listedBytes);
+      throw e;
+    }
+  }
+
+  private Result compare(
+      FileLog log, long[] offsets, int countersBefore, boolean retries, BooleanSupplier isOver) {
     boolean isCounted = countersBefore > 0;
     SortedMap<String, ObjectStore.Version> present = new TreeMap<>();
-    FileFolder.Listing listing = folder.list();
+    AtomicLong seenBytes = new AtomicLong();
+    FileFolder.Listing listing =
+        folder.list(object -> room.require(seenBytes.addAndGet(ListRoom.bytesOf(object))));
     if (listing.files().isEmpty()) {
       log.files.stream()
           .filter(known -> known.fate() == FoundFile.Fate.PRESENT)
@@ -137,18 +154,21 @@ final class FileSurvey {
         fresh.remove(object.name());
         if (known.isSurely(now.file())) {
           return;
-        } else if (uploads.hasSameBytes(known.object(), object, isOver)) {
+        }
+        if (uploads.hasSameBytes(known.object(), object, isOver)) {
           next.replace(i, now.file());
         } else if (source.expired().has(object.name())) {
           next.miss(i);
         } else if (failures.isEmpty()) {
-failures.add(uploads.doubtAbout(known.object(), object));
+          failures.add(uploads.doubtAbout(known.object(), object));
         }
       } else {
         next.miss(i);
       }
     });
     folder.checkCount(log.files.size() + fresh.size());
+    room.require(
+        ListRoom.bytesOf(log.files) + fresh.values().stream().mapToLong(ListRoom::bytesOf).sum());
 
     Set<String> listed = new HashSet<>();
     next.files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
@@ -170,8 +190,9 @@ failures.add(uploads.doubtAbout(known.object(), object));
         .findFirst()
         .ifPresent(object -> failures.add(damageOf(object, changed.containsValue(object))));
     failures.addAll(next.refusals());
+    room.require(ListRoom.bytesOf(next.files));
     return new Result(
-        next.files.equals(log.files) ? null : new FileLog(next.files, source.partitions()).pack(),
+        next.files.equals(log.files) ? null : FileLog.pack(next.files),
         next.doubts(),
         failures.isEmpty() ? null : failures.getFirst());
   }

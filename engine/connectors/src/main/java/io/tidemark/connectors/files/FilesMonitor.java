@@ -28,8 +28,10 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   private final Clock clock;
   private final Executor pool;
   private final SourceType.Surroundings surroundings;
+  private final ListRoom.Claim room;
   private FileSurvey survey;
   private Relation.Source committed;
+  private FileLog log;
   private volatile long[] ends;
   private volatile boolean isClosed;
 
@@ -60,9 +62,11 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
     this.surroundings = surroundings;
     clock = surroundings.clock();
     pool = surroundings.pool();
-    survey = new FileSurvey(source, surroundings);
+    room = ListRoom.of(surroundings).claim(source.place());
+    survey = new FileSurvey(source, room, surroundings);
     committed = source.source();
-    ends = FileLog.of(committed.files(), source.partitions()).ends();
+    log = FileLog.of(committed.files(), source.partitions());
+    ends = log.ends();
   }
 
   @Override
@@ -106,12 +110,14 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of the lists.
   public void follow(Relation.Source newest) {
     if (newest.files() != committed.files()) {
-      ends = FileLog.of(newest.files(), source.partitions()).ends();
+      log = FileLog.of(newest.files(), source.partitions());
+      ends = log.ends();
     }
     if (!newest.columns().equals(committed.columns())) {
       // What is known of files that are not yet listed holds only for the former columns.
       survey =
-          new FileSurvey(FilesSource.of(newest, new SourceOptions(newest.options())), surroundings);
+          new FileSurvey(
+              FilesSource.of(newest, new SourceOptions(newest.options())), room, surroundings);
       running = null;
     }
     committed = newest;
@@ -190,7 +196,7 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
 
   @Override
   public List<SourceGaps.Gap> goneBefore(long[] offsets) {
-    return FileLog.of(committed.files(), source.partitions()).goneBefore(offsets);
+    return log.goneBefore(offsets);
   }
 
   @Override
@@ -208,5 +214,6 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   @Override
   public void close() {
     isClosed = true;
+    room.close();
   }
 }

@@ -100,8 +100,7 @@ public record FilesSource(
         .forEach(next::strike);
     return next.files.equals(log.files)
         ? null
-        : new SourceMonitor.Amendment(
-            source.withFiles(new FileLog(next.files, files.partitions).pack()), next.doubts());
+        : new SourceMonitor.Amendment(source.withFiles(FileLog.pack(next.files)), next.doubts());
   }
 
   /** Returns the monitor of a source that cannot look at its files. */

@@ -29,7 +29,8 @@ final class JobMarks {
    * Amazon EMR marks a folder by an object with a suffix.
    */
   private static final Pattern STAGING =
-      Pattern.compile("(?<=^|/)(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*)(/|_\\$folder\\$$)");
+      Pattern.compile(
+          "(?<=^|/)(_temporary|__magic[^/]*|\\.(spark|hive)-staging[^/]*)(/|_\\$folder\\$$)");
 
   private final FilePlace place;
 

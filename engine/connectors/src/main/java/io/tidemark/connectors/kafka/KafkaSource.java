@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.catalog.KeyOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;
@@ -26,6 +25,7 @@ import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.progress.StreamProgress;
@@ -189,7 +189,8 @@ public record KafkaSource(
   }
 
   /** Begins to compare the topic with what the source has read of another. */
-  public MirrorCheck checkAsMirror(Relation.Source source, StreamProgress read, Surroundings surroundings) {
+  public MirrorCheck checkAsMirror(
+      Relation.Source source, StreamProgress read, Surroundings surroundings) {
     KafkaSource bare =
         new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE, null);
     return new TailComparison(

@@ -1,17 +1,10 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.MirroredTail.Objection;
-import io.tidemark.connectors.records.LastRecord;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.MirroredTail.Objection;
+import io.tidemark.connectors.records.LastRecord;
 import io.tidemark.connectors.records.RawRecords;
 import io.tidemark.connectors.records.TailPrint;
 import io.tidemark.plan.progress.StreamProgress;
@@ -20,16 +13,21 @@ import io.tidemark.plan.source.Mirrors;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from a topic the records that a source has committed {@link TailPrint}s of. */
 final class TailComparison implements MirrorCheck, SourceReader.Sink {
-  static final String NOT_COMPARED = "the mirror cannot be compared with what the source has counted: ";
+  static final String NOT_COMPARED =
+      "the mirror cannot be compared with what the source has counted: ";
 
   private static final long FIRST_ANSWER_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
@@ -64,8 +62,7 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     this.monitor = monitor;
     this.clock = clock;
     this.readsTimes = readsTimes;
-    reader =
-        readers.apply((partition, record) -> tails.get(partition).add(record));
+    reader = readers.apply((partition, record) -> tails.get(partition).add(record));
     beganNanos = clock.nanos();
   }
 
@@ -100,8 +97,11 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
             "the mirror has not reached offset %d of partition %d, but ends at %d; try again later, or restore an earlier point"
                 .formatted(offsets[p], p, end));
       }
-      var counted = new MirroredTail.Counted(p, read.origins()[p], offsets[p], prints[p], new LastRecord(lasts[p]));
-      MirroredTail tail = new MirroredTail(counted, found.starts()[p], end, found.cleanup().compacts());
+      var counted =
+          new MirroredTail.Counted(
+              p, read.origins()[p], offsets[p], prints[p], new LastRecord(lasts[p]));
+      MirroredTail tail =
+          new MirroredTail(counted, found.starts()[p], end, found.cleanup().compacts());
       tails.add(tail);
       if (tail.from() < offsets[p]) {
         long limit = Math.min(end, offsets[p] + LOOK_AHEAD / offsets.length);
@@ -137,7 +137,9 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
       Objection worst = objections.getFirst();
       return worst.isCertain() ? new Doubted(worst.reason()) : new Unproven(option, worst.reason());
     }
-    return isLate || limits.entrySet().stream().allMatch(each -> reader.position(each.getKey()) >= each.getValue())
+    return isLate
+            || limits.entrySet().stream()
+                .allMatch(each -> reader.position(each.getKey()) >= each.getValue())
         ? new Follows(option)
         : null;
   }
@@ -153,7 +155,8 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     }
     return tails.stream().anyMatch(MirroredTail::showsTime)
         ? null
-        : MirroredTail.unproven("no record shows whether it keeps the times, which the source reads");
+        : MirroredTail.unproven(
+            "no record shows whether it keeps the times, which the source reads");
   }
 
   private static Finding notCompared(String reason) {

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.topic;
 
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,17 +126,27 @@ public final class TopicKeeper implements ProgressKeeper {
         gaps.oweComparison(before),
         monitor.leaderProofs(
             read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)),
-        updated(before == null ? new long[0] : before.tailPrints(), epoch, live, TopicReport.Tail::print),
-        updated(before == null ? new long[0] : before.lastRecords(), epoch, live, TopicReport.Tail::lastRecord),
+        updated(
+            before == null ? new long[0] : before.tailPrints(),
+            epoch,
+            live,
+            TopicReport.Tail::print),
+        updated(
+            before == null ? new long[0] : before.lastRecords(),
+            epoch,
+            live,
+            TopicReport.Tail::lastRecord),
         Mirrors.of(epoch.source().options()).followed().size(),
         gaps.missingKeys(before));
   }
 
-  private static long[] updated(long[] before, Epoch epoch, List<TopicReport> live, ToLongFunction<TopicReport.Tail> part) {
-    long[] prints =
-        Arrays.copyOf(before, epoch.offsets().length);
-    live.forEach(
-        report -> report.tailPrints().forEach((partition, tail) -> prints[partition] = part.applyAsLong(tail)));
+  private static long[] updated(
+      long[] before, Epoch epoch, List<TopicReport> live, ToLongFunction<TopicReport.Tail> part) {
+    long[] prints = Arrays.copyOf(before, epoch.offsets().length);
+    live.forEach(report ->
+        report
+            .tailPrints()
+            .forEach((partition, tail) -> prints[partition] = part.applyAsLong(tail)));
     return prints;
   }
 

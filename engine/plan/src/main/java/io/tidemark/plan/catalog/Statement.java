@@ -258,8 +258,8 @@ public sealed interface Statement
   /**
    * ALTER SOURCE with PAUSE or RESUME.
    *
-   * @param skipsGaps whether it resumes past events that the log has lost, or follows a mirror
-   *     that cannot be compared
+   * @param skipsGaps whether it resumes past events that the log has lost, or follows a mirror that
+   *     cannot be compared
    * @param reject the event at which it has stopped, if it is to go on without that
    * @param mirror null unless it is to follow a mirror. It is empty until the leader has compared
    *     that, and then the value of {@link io.tidemark.plan.source.Mirrors#OPTION}.

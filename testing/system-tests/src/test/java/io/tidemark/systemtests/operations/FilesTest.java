@@ -1,6 +1,5 @@
 package io.tidemark.systemtests.operations;
 
-import java.nio.file.attribute.FileTime;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ParquetRig.duckDb;
 import static io.tidemark.systemtests.operations.ParquetRig.source;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -289,7 +289,8 @@ class FilesTest {
   void aSourceSaysThatItHasNoFileAndWaitsForAJobThatHasOnlyFolders() throws Exception {
     Path folder = dir.resolve("awaited");
     Path staging = Files.createDirectories(folder.resolve("_temporary/0"));
-    String error = "SELECT coalesce(error LIKE '%%%s%%', false) FROM tidemark.sources WHERE name = 'awaited'";
+    String error =
+        "SELECT coalesce(error LIKE '%%%s%%', false) FROM tidemark.sources WHERE name = 'awaited'";
     run(sql, source("awaited", "id bigint", folder));
     run(sql, totals("arrived", "awaited"));
     await(sql, error.formatted("there is no .parquet file"), "t");

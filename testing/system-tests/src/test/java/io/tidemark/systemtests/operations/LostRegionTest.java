@@ -219,7 +219,11 @@ class LostRegionTest {
         var _ =
             producer.send(
                 new ProducerRecord<>(
-                    "orders", id % 2, FIRST_MILLIS + id, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
+                    "orders",
+                    id % 2,
+                    FIRST_MILLIS + id,
+                    null,
+                    "{\"id\": %d}".formatted(values.applyAsInt(id))));
       }
     }
   }

@@ -214,7 +214,8 @@ final class DefinitionBinder {
       return new Statement.PauseSource(name, false, true, null, null, null);
     } else if (options.equals(Map.of("mirror", "same_offsets"))) {
       return new Statement.PauseSource(name, false).following("");
-    } else if (options.equals(Map.of("mirror", "same_offsets", ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
+    } else if (options.equals(
+        Map.of("mirror", "same_offsets", ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
       return new Statement.PauseSource(name, false, true, null, "", null);
     } else if (options.equals(Map.of("snapshot", "again"))) {
       return new Statement.PauseSource(name, false, false, null, null, SlotOptions.newOwner());

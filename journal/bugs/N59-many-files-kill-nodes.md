@@ -1,0 +1,15 @@
+# N59: many Parquet files killed nodes
+
+**Found by** a tester of release 0.6.0's archives and files.
+
+**How it showed.** A source over 180,000 files ended nodes of 1 GiB with `OutOfMemoryError`.
+
+**Cause.** Their heap is 256 MB. Such a list takes 11 MB packed and about 80 MB unpacked, and two heap dumps had three sets of its entries each. Every decoded copy of a catalog, and every version that one kept, had its own. One new file logged the whole list again. Nothing compared any of this with the heap.
+
+**Fix.** A list is packed in parts of 256 files. Equal parts are one object on a node and are unpacked once, and `CatalogDelta` logs only those that have changed. `ListRoom` lets the lists of all sources together grow to a quarter of the leader's heap, and refuses more while the folder is still being listed. A list that is larger already stays in use.
+
+**Test.** `ListRoomTest`, and `CatalogGrowthTest.theVersionsOfAListOfFilesShareTheirPartsInTheLogAndOnTheHeap`.
+
+**Cost.** Nodes of 1 GiB take about 120,000 files, and the full 200,000 need 2 GiB. The stored list has a new form, and that of 0.6.0 is read as one part.
+
+**What is left.** The limit goes by the leader's heap, so a worker with much less memory is not protected.
