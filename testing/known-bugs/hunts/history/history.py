@@ -719,13 +719,13 @@ def record(options, path):
         kafka, sql = rig.producer(), Sql(nodes.port(0))
         kafka.create("orders", PARTS), kafka.create("cat", 2), kafka.create("txo", 2)
         sql.node = 0
-        sql.query(rig.source("orders", "k int, s int, v bigint, id bigint, ts timestamptz, pad text, part int, place bigint", timestamp_unit="milliseconds", partition_column="part", offset_column="place"))
-        sql.query(rig.source("cat", "id int PRIMARY KEY, price bigint", envelope="upsert"))
-        sql.query(rig.source("txo", "v bigint, part int, place bigint", partition_column="part", offset_column="place"))
+        sql.query(rig.source("orders", "k int, s int, v bigint, id bigint, ts timestamptz, pad text, part int, place bigint", on_error="reject", timestamp_unit="milliseconds", partition_column="part", offset_column="place"))
+        sql.query(rig.source("cat", "id int PRIMARY KEY, price bigint", on_error="reject", envelope="upsert"))
+        sql.query(rig.source("txo", "v bigint, part int, place bigint", on_error="reject", partition_column="part", offset_column="place"))
         for statement in SCHEMA:
             sql.query(statement)
         kafka.create("ev", 2)
-        sql.query(rig.source("ev", "u int, v bigint, ts timestamptz, part int, place bigint, WATERMARK FOR ts AS ts - INTERVAL '2 seconds'", timestamp_unit="milliseconds", partition_column="part", offset_column="place"))
+        sql.query(rig.source("ev", "u int, v bigint, ts timestamptz, part int, place bigint, WATERMARK FOR ts AS ts - INTERVAL '2 seconds'", on_error="reject", timestamp_unit="milliseconds", partition_column="part", offset_column="place"))
         newer.set_up(rig, kafka, sql, "costly" not in options.without)
         load = Load(nodes, options, log)
         load.stop, load.rig = stop, rig
