@@ -1,0 +1,11 @@
+# N25: a table was followed although another had taken its name
+
+**Found by** a tester of release 0.6.0's PostgreSQL source.
+
+**How it showed.** After an online migration by two renames, the old table was followed in silence, and a sold item showed.
+
+**Cause.** The stream goes by oids, and nothing compared the name.
+
+**Fix.** Each review and each copy stops if the table has another name and something else has its old one. That costs a query only while it is renamed. A plain rename is still followed: its rows are right, and a stop would have no way on.
+
+**Test.** `PostgresMigrationsTest.aTableThatTakesTheNameStopsTheSource`, for tables and for schemas.

@@ -1,0 +1,11 @@
+# N79: a backup never freed its own full folder
+
+**Found by** a tester of release 0.6.0's operations.
+
+**How it showed.** With the folder full, a lower `keep` deleted nothing.
+
+**Cause.** Old points go only after a manifest has given them up, and none could be written.
+
+**Fix.** While uploads fail, they go without one. Leases are still read first. A restore of such a point that begins in that very moment fails, and names the missing object.
+
+**Test.** `BackupSimulationTest.aFullStoreIsFreedOfThePointsThatHavePassedKeep`.
