@@ -10,4 +10,6 @@
 
 **Test.** `PostgresFaultsTest.aDroppedSourcesSlotGoesAlthoughItsServerAndAllNodesWereAway`.
 
-**What is left.** One leader gives up after 30 days, with a warning, and so forgets the password.
+**Cost.** The log keeps the source's password meanwhile. So a leader that has tried for 30 days gives up, with a warning.
+
+**The opposite mistake** was found by reading. After a move to another server, a new snapshot or `DROP SOURCE` dropped any idle slot there that had the name in `slot`, whoever owned it. Now the reader first checks that the name is free, and has an epoch commit the server's identity before it makes the slot. A named slot is dropped only on that server. `PostgresFaultsTest.anotherClientsSlotOfTheSameNameIsNeverDropped` shows it.

@@ -28,6 +28,7 @@ import io.tidemark.coordinator.sources.ArchiveSupervisor;
 import io.tidemark.coordinator.sources.ListAmendments;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.Resumptions;
+import io.tidemark.coordinator.sources.SlotReleases;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -104,6 +105,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final CutTaker cutTaker;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
+  private final SlotReleases slotReleases;
   final ArchiveSupervisor archives;
   final GapReviews gapReviews;
   final EpochTrace trace;
@@ -182,6 +184,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             state.cuts(),
             watch::logFinding,
             cut -> append(new CommitLogRecord.CutTaken(cut)));
+    slotReleases = new SlotReleases(clock, state, connectors, this::append);
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     archives =
@@ -323,6 +326,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       writeTimers.lapsed(state, gateways).forEach(this::append);
       watch.look();
       resumptions.step();
+      slotReleases.step();
       if (gapReviews.step()) {
         stir();
       }

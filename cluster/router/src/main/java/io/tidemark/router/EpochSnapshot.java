@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.plan.state.WorkLeft;
@@ -124,6 +125,11 @@ final class EpochSnapshot implements Snapshot {
   @Override
   public long timeMicros() {
     return heard.epoch().timeMicros();
+  }
+
+  @Override
+  public String serverOf(RelationId source) {
+    return SlotState.of(committed().sources().get(source)).server();
   }
 
   @Override

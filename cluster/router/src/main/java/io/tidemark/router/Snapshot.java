@@ -73,6 +73,11 @@ public interface Snapshot extends ShardAccess {
     return false;
   }
 
+  /** Returns the identity of the server on which a PostgreSQL source has its slot, or "". */
+  default String serverOf(RelationId source) {
+    return "";
+  }
+
   /** Returns whether the tables hold an event. */
   default boolean contains(String source, int partition, long offset) {
     return false;

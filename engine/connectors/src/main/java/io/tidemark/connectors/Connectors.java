@@ -12,6 +12,8 @@ import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Opens sources and sinks by their options. */
@@ -56,6 +58,16 @@ public interface Connectors {
    */
   default SourceMonitor.@Nullable Amendment amendment(Relation.Source source, int countersBefore) {
     return null;
+  }
+
+  /**
+   * Begins to drop the slot of a source that is gone, and tells whether that needs no further try.
+   *
+   * @param server a slot with a given name is somebody else's on any other
+   * @param lsn and so it is if it is further than this
+   */
+  default Future<Boolean> release(Relation.Source source, String server, long lsn) {
+    return CompletableFuture.completedFuture(true);
   }
 
   /** Opens the survey of a source that has a registry. This does not block. */

@@ -81,9 +81,6 @@ public interface SourceMonitor extends AutoCloseable {
   /** Says why the state that views below an id have made of a source's rows may be wrong. */
   record Doubt(String cause, int countersBefore) {}
 
-  /** Says that the source is gone for good, so that the log need keep nothing for it. */
-  default void dropped() {}
-
   /** Returns a new keeper of the stream's progress, which may ask this monitor. */
   default ProgressKeeper keeper() {
     return ProgressKeeper.NONE;

@@ -100,9 +100,7 @@ public final class SourceWatch implements AutoCloseable {
   /** Watches the catalog's sources and no others, and notes where their logs end. */
   public void follow(Catalog catalog) {
     for (RelationId source : List.copyOf(watched.keySet())) {
-      if (catalog.find(source).isEmpty() && !catalog.equals(Catalog.EMPTY)) {
-        requireNonNull(watched.get(source)).monitor.dropped();
-      }
+
       if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
           && current.options().equals(requireNonNull(watched.get(source)).options))) {
         requireNonNull(watched.remove(source)).guard.close();

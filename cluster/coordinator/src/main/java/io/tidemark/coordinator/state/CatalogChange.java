@@ -18,6 +18,7 @@ import java.util.SortedMap;
  *     one
  * @param begunBuilds the request that has asked for each
  * @param restartedSources those that are no longer stopped, or no longer exist
+ * @param owedSlots those of the sources that it drops
  */
 public record CatalogChange(
     long fromVersion,
@@ -27,7 +28,8 @@ public record CatalogChange(
     List<RelationId> endedBuilds,
     List<RelationId> restartedSources,
     List<Answer> answers,
-    List<AuditEvent> audited) {
+    List<AuditEvent> audited,
+    List<OwedSlot> owedSlots) {
   /** The outcome of a gateway's request. */
   public record Answer(NodeId gateway, RequestId id, Outcome outcome) {}
 

@@ -108,6 +108,7 @@ public final class CatalogDraft {
             .filter(id -> !stoppedSources.contains(id))
             .toList(),
         List.copyOf(answers),
-        List.copyOf(audited));
+        List.copyOf(audited),
+        OwedSlot.between(path.getFirst(), path.getLast(), state.history().latest()));
   }
 }

@@ -64,6 +64,7 @@ public final class ClusterState {
   private List<ReplicaDigest> digests;
   private StateFormat format;
   private LastDay lastDay;
+  private List<OwedSlot> owedSlots;
   private SortedMap<RelationId, ArchiveFacts> archives;
   private final Cuts cuts;
   private final AuditLog audit;
@@ -85,7 +86,8 @@ public final class ClusterState {
       @Nullable LastDay lastDay,
       Cuts.@Nullable Image cuts,
       List<AuditEvent> audited,
-      SortedMap<RelationId, ArchiveFacts> archives) {}
+      SortedMap<RelationId, ArchiveFacts> archives,
+      List<OwedSlot> owedSlots) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -97,6 +99,7 @@ public final class ClusterState {
     membership = image.membership();
     workersAhead = image.workersAhead();
     digests = image.digests();
+    owedSlots = image.owedSlots();
     archives = image.archives();
     format = image.stateFormat();
     lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
@@ -115,6 +118,7 @@ public final class ClusterState {
     membership = other.membership;
     workersAhead = other.workersAhead;
     digests = other.digests;
+    owedSlots = other.owedSlots;
     archives = other.archives;
     format = other.format;
     lastDay = other.lastDay;
@@ -148,7 +152,8 @@ public final class ClusterState {
             LastDay.EMPTY,
             null,
             List.of(),
-            new TreeMap<>()));
+            new TreeMap<>(),
+            List.of()));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -173,7 +178,8 @@ public final class ClusterState {
             lastDay,
             cuts(),
             audited(),
-            archives));
+            archives,
+            owedSlots));
   }
 
   public ReadableEpochs history() {
@@ -196,6 +202,10 @@ public final class ClusterState {
   /** Returns those of the last {@link CommitLogRecord.ArchivesKnown}. */
   public SortedMap<RelationId, ArchiveFacts> archives() {
     return archives;
+  }
+
+  public List<OwedSlot> owedSlots() {
+    return owedSlots;
   }
 
   public LastDay lastDay() {
@@ -266,6 +276,10 @@ public final class ClusterState {
             change(commit.change(), replies);
           }
           history.commit(commit);
+          owedSlots =
+              owedSlots.isEmpty()
+                  ? owedSlots
+                  : owedSlots.stream().map(slot -> slot.after(commit.epoch())).toList();
         }
       }
       case CommitLogRecord.Changed(CatalogChange change) -> {
@@ -336,6 +350,9 @@ public final class ClusterState {
         cuts.retain(CutTaker.sourcesReadIn(history.newestCatalog()), history.latest().sources());
       }
       case CommitLogRecord.ArchivesKnown(var facts) -> archives = facts;
+      case CommitLogRecord.SlotReleased(RelationId source) ->
+          owedSlots =
+              owedSlots.stream().filter(slot -> !slot.source().id().equals(source)).toList();
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -386,6 +403,7 @@ public final class ClusterState {
     change.endedBuilds().forEach(builds::remove);
     builds.putAll(change.begunBuilds());
     audit.add(change.audited());
+    owedSlots = Stream.concat(owedSlots.stream(), change.owedSlots().stream()).toList();
     change.restartedSources().forEach(stoppedSources::remove);
     for (CatalogChange.Answer answer : change.answers()) {
       replies.add(receipts.settle(answer.gateway(), answer.id(), answer.outcome()));

@@ -187,4 +187,7 @@ public sealed interface CommitLogRecord {
 
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}
+
+  /** Says that a dropped source's {@link OwedSlot} needs no further try. */
+  record SlotReleased(RelationId source) implements CommitLogRecord {}
 }

@@ -5,6 +5,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.AdvisoryLock;
+import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
@@ -23,15 +24,18 @@ record DdlCommit(
   }
 
   private CompletableFuture<?> apply(Statement.Ddl ddl, Catalog before, Catalog after) {
+    Snapshot start = services.cluster().newest();
     return services
         .sourceChecks()
         .apply(ddl, before, after)
         .thenCompose(checked -> services.cluster().execute(signed(checked), locks, cancel))
-        .thenCompose(_ -> releaseSlots(before));
+        .thenCompose(_ -> releaseSlots(before, start));
   }
 
-  private CompletableFuture<?> releaseSlots(Catalog before) {
-    return services.sourceChecks().release(before, services.cluster().newest().catalog());
+  private CompletableFuture<?> releaseSlots(Catalog before, Snapshot start) {
+    return services
+        .sourceChecks()
+        .release(before, services.cluster().newest().catalog(), start::serverOf);
   }
 
   CompletableFuture<?> commit(
@@ -40,6 +44,7 @@ record DdlCommit(
     if (writes == null || writes.isEmpty()) {
       return apply(pending.withoutWrites(token), pending.start(), pending.catalog());
     }
+    Snapshot start = services.cluster().newest();
     Statement.Steps steps = pending.asTransaction(token, true).by(author);
     return claims
         .confirm(services, pending.steps())
@@ -49,7 +54,7 @@ record DdlCommit(
             services.background())
         .thenCompose(checked ->
             services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout))
-        .thenCompose(_ -> releaseSlots(pending.start()));
+        .thenCompose(_ -> releaseSlots(pending.start(), start));
   }
 
   /** Names the author for the coordinators to check. */

@@ -8,11 +8,13 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.source.FileCopies;
 import io.tidemark.plan.upstream.SlotOptions;
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,7 @@ public record SourceChecks(
     Relation.Source admit(Relation.Source source);
 
     /** Drops the slot of a source that is gone, if its server answers. */
-    void release(Relation.Source source);
+    void release(Relation.Source source, String server);
   }
 
   /** Makes the checks of a node that reaches no PostgreSQL. */
@@ -60,7 +62,8 @@ public record SourceChecks(
   }
 
   /** Drops the slots of the sources that only the first catalog has. The leader tries that too. */
-  CompletableFuture<?> release(Catalog before, Catalog after) {
+  CompletableFuture<?> release(
+      Catalog before, Catalog after, Function<RelationId, String> servers) {
     List<Relation.Source> gone =
         before.sources().stream()
             .filter(source -> SlotOptions.areIn(source) && after.find(source.id()).isEmpty())
@@ -73,7 +76,10 @@ public record SourceChecks(
     return gone.isEmpty()
         ? completedFuture(null)
         : CompletableFuture.runAsync(
-            () -> gone.forEach(requireNonNull(databases)::release), executor);
+            () ->
+                gone.forEach(source ->
+                    requireNonNull(databases).release(source, servers.apply(source.id()))),
+            executor);
   }
 
   /**

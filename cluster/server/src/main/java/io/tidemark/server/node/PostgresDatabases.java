@@ -24,8 +24,8 @@ final class PostgresDatabases implements SourceChecks.Databases {
   }
 
   @Override
-  public void release(Relation.Source source) {
-    if (!PostgresSource.release(source, Long.MAX_VALUE)) {
+  public void release(Relation.Source source, String server) {
+    if (!PostgresSource.release(source, server, Long.MAX_VALUE)) {
       LOG.warn(
           "Replication slot {} of {} is not dropped yet", SlotOptions.of(source).slot(), source);
     }

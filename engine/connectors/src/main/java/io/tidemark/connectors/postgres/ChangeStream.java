@@ -91,7 +91,7 @@ final class ChangeStream {
     refused = new TreeMap<>(start.refused());
     sealed = start;
     lsn = start.lsn();
-    last = start.last();
+    last = start.lastOrSnapshot();
     expected = last != null && last.lsn() >= confirmedLsn ? last : null;
     copied.forEach(table -> follow(table, requireNonNull(start.tables().get(table.id()))));
   }

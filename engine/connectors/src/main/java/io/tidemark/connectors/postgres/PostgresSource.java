@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
@@ -114,9 +115,10 @@ public final class PostgresSource {
   /**
    * Drops the slot of a source that is gone. Returns false if that is worth another try.
    *
-   * @param lsn a slot that is further than this belongs to a later source
+   * @param server a slot with a given name is somebody else's on any other
+   * @param lsn and so it is if it is further than this
    */
-  public static boolean release(Relation.Source source, long lsn) {
+  public static boolean release(Relation.Source source, String server, long lsn) {
     if (SlotOptions.of(source).owner() == null
         || SecretOptions.missingFrom(source.options()).isPresent()) {
       return true;
@@ -125,13 +127,22 @@ public final class PostgresSource {
     try (Connection connection = upstream.connect()) {
       Slot slot = new Slot(connection, upstream.slot);
       var _ = slot.ofCopies().take(Long.MAX_VALUE);
-      if (!slot.isPast(lsn) && slot.take(Long.MAX_VALUE)) {
+      boolean isOurs =
+          upstream.slot.givenSlot() == null
+              || (UpstreamServer.of(connection, upstream.publication).identity().equals(server)
+                  && !slot.isPast(lsn));
+      if (isOurs && slot.take(Long.MAX_VALUE)) {
         slot.drop();
       }
       return true;
     } catch (SQLException _) {
       return false;
     }
+  }
+
+  /** Does the same on a thread of its own. */
+  public static Future<Boolean> beginRelease(Relation.Source source, String server, long lsn) {
+    return new Crew("postgres-release").start(() -> release(source, server, lsn));
   }
 
   boolean isSpare(Relation.SourceTable table, int column) {

@@ -9,11 +9,8 @@ import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.runtime.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps asking PostgreSQL where its log ends. That says something of the tables only once the
@@ -21,9 +18,6 @@ import org.slf4j.LoggerFactory;
  * another.
  */
 public final class SlotMonitor implements SourceMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(SlotMonitor.class);
-  private static final Duration BETWEEN_RELEASES = Duration.ofSeconds(2);
-  private static final Duration LONGEST_RELEASE = Duration.ofHours(1);
 
   /** The size of the log's pages is a multiple of this. */
   private static final int PAGE_BYTES = 1024;
@@ -34,7 +28,6 @@ public final class SlotMonitor implements SourceMonitor {
   private final Crew crew = new Crew("postgres-monitor");
   private volatile Finding latest;
   private volatile @Nullable Sighting sighting;
-  private volatile long seenLsn;
 
   public SlotMonitor(Relation.Source source, Clock clock) {
     this.source = source;
@@ -71,6 +64,7 @@ public final class SlotMonitor implements SourceMonitor {
     private long historyLsn;
 
     private boolean hasHistory;
+    private long seenLsn;
     private long nudgedLsn;
 
     Server(Connection connection) {
@@ -86,11 +80,15 @@ public final class SlotMonitor implements SourceMonitor {
       if (lsn < read.lsn()) {
         return new Unreachable("the server's log ends before what was read");
       }
-      if (hasHistoryOf(read)) {
+      boolean isOurs = hasHistoryOf(read);
+      if (isOurs) {
         sighting = new Sighting(SlotOptions.CONNECTOR, 1, askedMillis);
       }
-      return new Found(
-          SlotOptions.CONNECTOR, new long[1], new long[] {lsn + read.shift()}, askedMillis);
+      return Found.listed(
+          SlotOptions.CONNECTOR,
+          new long[] {lsn + read.shift()},
+          askedMillis,
+          isOurs ? askedMillis : 0);
     }
 
     private boolean hasHistoryOf(SlotState read) throws SQLException {
@@ -126,28 +124,6 @@ public final class SlotMonitor implements SourceMonitor {
   @Override
   public ProgressKeeper keeper() {
     return keeper;
-  }
-
-  @Override
-  public void dropped() {
-    // A later source may give its slot the same name, but not a position that is known by now.
-    long lsn =
-        SlotOptions.of(source).givenSlot() == null
-            ? Long.MAX_VALUE
-            : Math.max(seenLsn, keeper.committed().lsn());
-    var _ = new Crew("postgres-release").start(() -> release(lsn));
-  }
-
-  private boolean release(long lsn) throws InterruptedException {
-    for (long left = LONGEST_RELEASE.dividedBy(BETWEEN_RELEASES); left > 0; left--) {
-      // The gateway tries first, and a reader may be making the slot just now.
-      Thread.sleep(BETWEEN_RELEASES);
-      if (PostgresSource.release(source, lsn)) {
-        return true;
-      }
-    }
-    LOG.warn("Drop replication slot {} of {} by hand", SlotOptions.of(source).slot(), source);
-    return false;
   }
 
   @Override

@@ -34,6 +34,12 @@ public final class SlotReader implements SourceReader {
   /** After so many epochs that end within transactions, the next ends between two if it can. */
   private static final int MOST_HIDDEN_EPOCHS = 2;
 
+  /** The leader's quota counts events, and so bounds only this much of each. */
+  private static final int NARROW_ROW_BYTES = 512;
+
+  /** An epoch takes no further chunk once its rows have this much beyond that. */
+  private static final long MOST_WIDE_BYTES = NewTables.ROOM_BYTES / 2;
+
   private final PostgresSource source;
   private final List<Relation.SourceTable> tables;
   private final Clock clock;
@@ -45,6 +51,7 @@ public final class SlotReader implements SourceReader {
   private @Nullable Crew crew;
   private Handoff handoff = new Handoff(() -> {});
   private int hiddenEpochs;
+  private long wideBytes;
   private @Nullable String failure;
   private @Nullable Throwable obstacle;
 
@@ -61,6 +68,7 @@ public final class SlotReader implements SourceReader {
   /** Takes the orders of the next epoch. */
   synchronized void follow(SlotOrders next) {
     orders = next;
+    wideBytes = 0;
     hiddenEpochs = delivered.isHalfApplied() ? hiddenEpochs + 1 : 0;
   }
 
@@ -144,6 +152,7 @@ public final class SlotReader implements SourceReader {
     long bytes = 0;
     while (events < maxEvents
         && bytes < Handoff.CHUNK_BYTES
+        && wideBytes < MOST_WIDE_BYTES
         && !handoff.isEmpty()
         && (hiddenEpochs < MOST_HIDDEN_EPOCHS || delivered.isHalfApplied())) {
       // In this order, the state that hides a new snapshot comes with its first rows at the latest.
@@ -157,6 +166,7 @@ public final class SlotReader implements SourceReader {
           SlotState next = requireNonNullElse(chunk.after(), delivered).withEvents(order);
           events += Math.max((int) (order - delivered.events()), isNews(next) ? 1 : 0);
           bytes += chunk.bytes();
+          wideBytes += Math.max(0, chunk.bytes() - NARROW_ROW_BYTES * (order - delivered.events()));
           delivered = next;
         }
       }
@@ -167,6 +177,7 @@ public final class SlotReader implements SourceReader {
   /** Returns whether somebody may wait for a step, which must then end the cluster's rest. */
   private boolean isNews(SlotState next) {
     return next.snapshot() != delivered.snapshot()
+        || !next.server().equals(delivered.server())
         || next.isHalfApplied() != delivered.isHalfApplied()
         || next.refused().size() != delivered.refused().size()
         || tables.stream()

@@ -89,6 +89,7 @@ final class SlotSession {
       var _ = slot.ofCopies().take(millis);
       SlotState state = withoutDroppedTables(delivered);
       if (isNew) {
+        state = claim(slot, server, state);
         slot.drop();
         onReady.run();
         SlotState old = state;
@@ -103,6 +104,28 @@ final class SlotSession {
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, state));
       return stream(state, confirmedLsn, millis, replication, catalog, onReady);
     }
+  }
+
+  /**
+   * Commits that a slot of the given name is the source's own on this server, before it makes one.
+   * Any that it has met there until then is somebody else's, and must not be dropped.
+   */
+  private SlotState claim(Slot slot, UpstreamServer server, SlotState state)
+      throws SQLException, InterruptedException {
+    if (source.slot.givenSlot() == null || isClaimed(server)) {
+      return state;
+    }
+    slot.requireFree();
+    SlotState claimed = state.withServer(server.identity());
+    handoff.addChanges(new Handoff.Chunk(List.of(), 0, claimed));
+    while (!isClaimed(server)) {
+      Thread.sleep(QUIET_PAUSE);
+    }
+    return claimed;
+  }
+
+  private boolean isClaimed(UpstreamServer server) {
+    return orders.get().committed().server().equals(server.identity());
   }
 
   /** Does work that may rightly wait for long, and fails once the server no longer answers. */
@@ -152,8 +175,7 @@ final class SlotSession {
         .snapshot(source.slot.snapshot())
         .server(server.identity())
         .lsn(snapshot.lsn())
-        // No transaction is like this, so an older copy's slot that begins earlier is refused.
-        .last(new SlotState.UpstreamCommit(snapshot.lsn() - 1, 0, 0))
+        .last(SlotState.UpstreamCommit.ofSnapshot(snapshot.lsn()))
         // The offset rises, so that a wait can tell the new rows from the old.
         .shift(Math.max(0, old.offset() + 1 - snapshot.lsn()))
         .events(old.events())

@@ -137,7 +137,7 @@ record UpstreamTable(
       Attribute now = find(each -> each.number == number).orElse(null);
       if (number != 0 && (now == null || !now.column.name().equals(column))) {
         throw problem(
-            "has had its column \"%s\" dropped or renamed; give it that name again, or a new snapshot fills it with NULL, provided that no view reads it"
+            "has had its column \"%s\" dropped or renamed; give it that name again, or a new snapshot fills it with NULL, provided that no materialized view or sink reads it"
                 .formatted(column));
       }
       if (now != null && now.type != before.types().get(i)) {
@@ -159,9 +159,6 @@ record UpstreamTable(
       throw problem("has had its primary key dropped or replaced");
     }
     TableMarks now = marks(before.numbers(), before.types(), parts);
-    if (mayBeRewrittenSince(before) && now.columnVersions() != before.columnVersions()) {
-      throw problem("was rewritten while a column was altered, as by ALTER COLUMN ... TYPE");
-    }
     if (now.fields() != before.fields()
         || hash(parts.labelVersions().stream().limit(before.labelCount())) != before.labels()) {
       throw problem("has a column whose enum or composite type was altered");
@@ -171,7 +168,7 @@ record UpstreamTable(
 
   /**
    * Returns whether the stream may lack or misname changes, because of DDL that has been undone
-   * since. That leaves the same traces as some harmless DDL does.
+   * since, or has kept each type. That leaves the same traces as some harmless DDL does.
    */
   boolean mayHaveHidden(TableMarks before, TableMarks now) {
     boolean isAltered = now.columnVersions() != before.columnVersions();
@@ -182,7 +179,9 @@ record UpstreamTable(
                 .noneMatch(way -> way.startsWith("table") && before.ways().contains(way));
     boolean mayHaveBeenPartition = isAltered && isViaRoot;
     boolean mayHaveLentName = isAltered && now.otherVersions() != before.otherVersions();
-    return mayHaveBeenUnlogged || mayHaveBeenPartition || mayHaveLentName;
+    // As by ALTER COLUMN ... TYPE ... USING. A new default and a TRUNCATE can look the same.
+    boolean mayHaveBeenConverted = isAltered && mayBeRewrittenSince(before);
+    return mayHaveBeenConverted || mayHaveBeenUnlogged || mayHaveBeenPartition || mayHaveLentName;
   }
 
   /** TRUNCATE, VACUUM FULL and CLUSTER replace the file too, but keep the table of large values. */

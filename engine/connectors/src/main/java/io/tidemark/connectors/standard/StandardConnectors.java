@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +159,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             !SlotOptions.areIn(source) && typeOf(source) instanceof KafkaSource kafka
                 ? noted(kafka.checkAsMirror(source, read, surroundings))
                 : Connectors.super.checkMirror(source, read));
+  }
+
+  @Override
+  public Future<Boolean> release(Relation.Source source, String server, long lsn) {
+    return PostgresSource.beginRelease(source, server, lsn);
   }
 
   @Override

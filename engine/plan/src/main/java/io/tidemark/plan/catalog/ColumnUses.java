@@ -15,13 +15,13 @@ public final class ColumnUses {
   private final Catalog catalog;
   private final boolean withNullTests;
   private final Set<Use> uses = new HashSet<>();
-  private final Set<Use> ofSourceTables = new HashSet<>();
+
   private final Set<List<Object>> visited = new HashSet<>();
 
   /**
    * One such column.
    *
-   * @param holder the view that reads it, or the source if that stores its rows
+   * @param holder the view that reads it, or the source or its table if that stores its rows
    */
   public record Use(RelationId holder, String column) {}
 
@@ -77,13 +77,6 @@ public final class ColumnUses {
     return finder.uses;
   }
 
-  /** Finds the columns of PostgreSQL sources' tables instead. Each table is its own holder. */
-  public static Set<Use> ofSourceTables(Rel plan, Catalog catalog) {
-    ColumnUses finder = new ColumnUses(catalog, true);
-    finder.visit(plan, Needs.all(plan), null);
-    return finder.ofSourceTables;
-  }
-
   private void visit(Rel rel, Needs needs, @Nullable RelationId view) {
     switch (rel) {
       case Rel.Scan scan -> scan(scan.relation(), needs, view);
@@ -110,7 +103,7 @@ public final class ColumnUses {
       visit(view.plan(), needs, id);
     } else if (relation instanceof Relation.SourceTable table) {
       needs.any.stream()
-          .forEach(column -> ofSourceTables.add(new Use(id, table.columns().get(column).name())));
+          .forEach(column -> uses.add(new Use(id, table.columns().get(column).name())));
     } else if (relation instanceof Relation.Source source) {
       RelationId holder = reader == null || Upserts.feed(source) ? id : reader;
       (withNullTests ? needs.any : needs.values)

@@ -56,7 +56,12 @@ public record SlotState(
           Collections.emptySortedMap());
 
   /** Tells a transaction from those that a copy of the server has at the same position. */
-  public record UpstreamCommit(long lsn, long micros, int xid) {}
+  public record UpstreamCommit(long lsn, long micros, int xid) {
+    /** No transaction is like this, so an older copy's slot that begins earlier is refused. */
+    public static UpstreamCommit ofSnapshot(long lsn) {
+      return new UpstreamCommit(lsn - 1, 0, 0);
+    }
+  }
 
   /** A table whose copy has the transactions before a position. */
   public record CopiedTable(long since, TableMarks marks) {
@@ -72,6 +77,19 @@ public record SlotState(
 
   public static SlotState of(@Nullable StreamProgress progress) {
     return progress != null && progress.connector() instanceof SlotState own ? own : FIRST;
+  }
+
+  /** Release 0.6.0 has left a new snapshot without a last transaction. Its tables date it. */
+  public @Nullable UpstreamCommit lastOrSnapshot() {
+    if (last != null || snapshot <= 1) {
+      return last;
+    }
+    return tables.values().stream()
+        .filter(table -> table.since <= lsn)
+        .map(CopiedTable::since)
+        .min(Long::compare)
+        .map(UpstreamCommit::ofSnapshot)
+        .orElse(null);
   }
 
   public long offset() {

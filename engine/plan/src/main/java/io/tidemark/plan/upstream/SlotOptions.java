@@ -85,7 +85,7 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
     Set<ColumnUses.Use> uses = new HashSet<>();
     for (Relation relation : fed) {
       if (relation instanceof Relation.View view && !view.isIndex()) {
-        uses.addAll(ColumnUses.ofSourceTables(view.plan(), catalog));
+        uses.addAll(ColumnUses.of(view.plan(), catalog, /* withNullTests= */ true));
       }
     }
     return fed.stream()

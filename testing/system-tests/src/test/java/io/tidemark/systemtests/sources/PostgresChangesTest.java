@@ -127,6 +127,32 @@ class PostgresChangesTest extends PostgresFixture {
     assertThat(rig.rows("TABLE t")).containsExactly("€");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ALTER n TYPE int USING n + 1",
+        "TRUNCATE t; ALTER TABLE t ALTER n SET DEFAULT 7"
+      })
+  void aTableThatMayHaveBeenConvertedIsCopiedAgain(String change) throws SQLException {
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int PRIMARY KEY)",
+        "INSERT INTO t VALUES (1, 1), (2, 2)");
+    rig.follow("t", "u");
+    rig.run("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t");
+    try (Connection open = rig.connectUpstream()) {
+      // The copy waits for this.
+      PostgresRig.run(open, "BEGIN", "SELECT pg_current_xact_id()");
+      rig.upstream(change + "; INSERT INTO u VALUES (1); INSERT INTO t VALUES (3, 3)");
+      eventually()
+          .until(() ->
+              rig.rows("SELECT state FROM tidemark.relations WHERE name = 't'").contains("behind"));
+      assertThat(rig.rows("SELECT (TABLE total), (SELECT count(*) FROM u), * FROM t"))
+          .containsExactly("3|0|1|1", "3|0|2|2");
+    }
+    rig.assertSame("TABLE t", "TABLE u");
+    assertThat(rig.rows("TABLE total")).isEqualTo(rig.upstreamRows("SELECT sum(n) FROM t"));
+  }
+
   @Test
   void harmlessChangesNeedNoCopy() throws SQLException {
     rig.upstream(
@@ -157,7 +183,6 @@ class PostgresChangesTest extends PostgresFixture {
           """
           ALTER TABLE t DROP n; ALTER TABLE t ADD n int DEFAULT 7 | column "n" dropped | SELECT
           ALTER TABLE t ALTER n TYPE smallint | type of its column "n" | SELECT
-          ALTER TABLE t ALTER n TYPE int USING n + 1 | ALTER COLUMN ... TYPE | SELECT
           ALTER TYPE mood RENAME VALUE 'calm' TO 'cool' | enum | SELECT
           ALTER TYPE mood RENAME VALUE 'calm' TO 'cool'; UPDATE t SET m = 'cool'; ALTER TYPE mood RENAME VALUE 'cool' TO 'calm' | enum | SELECT
           ALTER TABLE t RENAME n TO was; ALTER TABLE t ADD n int; UPDATE t SET n = 9; ALTER TABLE t DROP n; ALTER TABLE t RENAME was TO n | swapped | SELECT

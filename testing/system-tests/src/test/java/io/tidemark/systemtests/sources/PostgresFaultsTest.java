@@ -229,6 +229,19 @@ class PostgresFaultsTest {
     rig.assertSame("TABLE t");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", slot = 'named'"})
+  void aDroppedSourcesSlotGoesAlthoughItsServerAndAllNodesWereAway(String slot)
+      throws SQLException {
+    rig.run(rig.createSource("shop", slot));
+    server.shutDown("fast");
+    rig.run("DROP SOURCE shop");
+    IntStream.range(0, 3).forEach(cluster::kill);
+    cluster.restart();
+    server.startAgain();
+    eventually().until(() -> rig.slots().isEmpty());
+  }
+
   @Test
   void anotherServerIsFollowedOnlyAfterANewSnapshot() throws Exception {
     rig.upstream(
@@ -247,6 +260,32 @@ class PostgresFaultsTest {
       other.assertSame("TABLE t");
     }
     rig.upstream("SELECT pg_drop_replication_slot('%s')".formatted(slot));
+  }
+
+  @Test
+  void anotherClientsSlotOfTheSameNameIsNeverDropped() throws Exception {
+    rig.run(rig.createSource("shop", ", slot = 'named'"));
+    String again = "ALTER SOURCE shop RESUME WITH (snapshot = 'again')";
+    try (PostgresServer second = PostgresServer.start(PostgresRig.SETTINGS);
+        PostgresRig other = new PostgresRig(second, cluster)) {
+      String create = "SELECT pg_create_logical_replication_slot('named', 'pgoutput')";
+      String drop = "SELECT pg_drop_replication_slot('named')";
+      other.upstream(create);
+      rig.run("ALTER SOURCE shop SET (port = '%d')".formatted(second.port()));
+      rig.awaitStop();
+      assertThatThrownBy(() -> rig.run(again)).hasMessageContaining("already exists");
+      other.upstream(drop);
+      rig.run(again);
+      other.catchUp();
+
+      // The slot that it has left on the first server is no longer its own either.
+      rig.run("ALTER SOURCE shop SET (port = '%d')".formatted(server.port()));
+      rig.awaitStop();
+      assertThatThrownBy(() -> rig.run(again)).hasMessageContaining("already exists");
+      rig.run("DROP SOURCE shop");
+      rig.upstream("SELECT pg_sleep(4)", drop);
+      other.upstream(drop);
+    }
   }
 
   @Test

@@ -16,10 +16,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A source stands still inside a transaction. Offsets, pins and backups of both kinds go by the
@@ -28,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 @SharedCluster
 @Timeout(300)
 class PostgresHalvesTest extends PostgresFixture {
+  private static final String AGAIN = "ALTER SOURCE shop RESUME WITH (snapshot = 'again')";
+  private static final String STATE = "SELECT state FROM tidemark.relations WHERE name = 'stock'";
   private static final List<String> QUERIES =
       List.of(
           "SELECT count(*), sum(id * n) FROM stock",
@@ -108,6 +113,77 @@ class PostgresHalvesTest extends PostgresFixture {
     }
   }
 
+  /** Each way in which a source's tables can be unlike PostgreSQL's at any of its commits. */
+  enum Half {
+    TRANSACTION,
+    SNAPSHOT,
+    SECOND_COPY
+  }
+
+  private void pauseIn(Half half) throws SQLException {
+    switch (half) {
+      case TRANSACTION -> stopInsideATransaction();
+      case SNAPSHOT -> {
+        rig.run("ALTER SOURCE shop PAUSE");
+        rig.upstream(
+            "DELETE FROM emptied; UPDATE stock SET n = n + 1; INSERT INTO stock SELECT i, 7 FROM generate_series(3001, 120000) i",
+            "INSERT INTO stock VALUES (0, 0, '{{1},{2}}')");
+        assertThatThrownBy(() -> rig.run(AGAIN)).hasMessageContaining("does not fit");
+        rig.awaitStop();
+      }
+      case SECOND_COPY -> {
+        try (Connection open = rig.connectUpstream()) {
+          PostgresRig.run(open, "BEGIN", "SELECT pg_current_xact_id()");
+          rig.upstream("DELETE FROM emptied; ALTER TABLE stock ALTER n TYPE int USING n + 1");
+          eventually().until(() -> rig.rows(STATE).contains("behind"));
+          rig.run("ALTER SOURCE shop PAUSE");
+        }
+      }
+    }
+    assertThat(rig.rows(STATE)).containsExactly("behind");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatWasReadableReadsTheSameInACopyAndUnderAPin(Half half, @TempDir Path dir)
+      throws SQLException {
+    rig.run(
+        "CREATE MATERIALIZED VIEW top AS SELECT id, n FROM stock ORDER BY n DESC, id LIMIT 5",
+        "CREATE MATERIALIZED VIEW ranked AS SELECT n, rank() OVER (ORDER BY count, n) FROM by_n",
+        "CREATE MATERIALIZED VIEW joined AS SELECT * FROM stock JOIN emptied USING (id)",
+        "CREATE TABLE watched (id int); INSERT INTO watched VALUES (3)",
+        "CREATE MATERIALIZED VIEW mixed AS SELECT id FROM stock JOIN watched USING (id)");
+    List<String> queries = new ArrayList<>(QUERIES.subList(0, 3));
+    Stream.of("stock", "emptied", "by_n", "total", "top", "ranked", "joined", "watched")
+        .forEach(name -> queries.add("TABLE " + name));
+    List<List<String>> whole = answersOf(rig.cluster, queries);
+    pauseIn(half);
+    assertThat(answersOf(rig.cluster, queries)).isEqualTo(whole);
+    assertThatThrownBy(() -> rig.run("TABLE mixed")).hasMessageContaining("only a part");
+    assertThatThrownBy(() -> rig.run("SELECT pin_epoch()")).hasMessageContaining("mixed");
+
+    Path single = dir.resolve("single");
+    Commands.run(
+            rig.cluster
+                .launcher()
+                .tidemark(
+                    "backup", "--gateway=127.0.0.1:" + rig.cluster.sqlPort(0), "--dir=" + single))
+        .checkedOutput();
+    try (LocalCluster copy = restore(dir.resolve("copy"), 1, single.toString())) {
+      assertThat(answersOf(copy, queries)).isEqualTo(whole);
+      assertThatThrownBy(() -> answersOf(copy, List.of("TABLE mixed")))
+          .hasMessageContaining("only a part");
+    }
+
+    rig.run("DROP MATERIALIZED VIEW mixed");
+    String pin = rig.rows("SELECT pin_epoch()").getFirst();
+    rig.upstream("UPDATE stock SET tags = NULL WHERE id = 0");
+    rig.run(AGAIN);
+    rig.assertSame("TABLE stock", "TABLE emptied");
+    assertThat(answersOf(rig.cluster, queries, "SET read_epoch = " + pin)).isEqualTo(whole);
+    rig.run("SELECT release_epoch(%s)".formatted(pin), "DROP TABLE watched");
+  }
+
   @Test
   void aPinIsRefusedOnlyIfItCouldNotReadEveryView() throws SQLException {
     rig.run(
@@ -153,9 +229,15 @@ class PostgresHalvesTest extends PostgresFixture {
   }
 
   private static List<List<String>> answersOf(LocalCluster cluster) throws SQLException {
+    return answersOf(cluster, QUERIES);
+  }
+
+  private static List<List<String>> answersOf(
+      LocalCluster cluster, List<String> queries, String... settings) throws SQLException {
     List<List<String>> answers = new ArrayList<>();
     try (Connection sql = cluster.connect(0)) {
-      for (String query : QUERIES) {
+      PostgresRig.run(sql, settings);
+      for (String query : queries) {
         answers.add(Rows.of(sql, query));
       }
     }

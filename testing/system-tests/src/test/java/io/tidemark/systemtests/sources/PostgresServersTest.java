@@ -4,11 +4,20 @@ import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.connectors.postgres.SlotMonitor;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.progress.SlotState;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.types.RelationId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +72,15 @@ class PostgresServersTest extends PostgresFixture {
     assertThat(rig.awaitStop()).contains("shorten it");
     rig.upstream("UPDATE t SET body = left(body, 10000000)");
     rig.run(AGAIN);
+    rig.assertSame("SELECT id, md5(body) FROM t");
+  }
+
+  @Test
+  void manyLongRowsAreSpreadOverEpochs() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, body text)");
+    rig.follow("t");
+    rig.upstream(
+        "INSERT INTO t SELECT i, repeat(md5(i::text), 220000) FROM generate_series(1, 31) i");
     rig.assertSame("SELECT id, md5(body) FROM t");
   }
 
@@ -137,6 +155,59 @@ class PostgresServersTest extends PostgresFixture {
                 open, "INSERT INTO u SELECT generate_series(1, 300)", "SELECT pg_sleep(1)");
             return done;
           });
+    }
+  }
+
+  @Test
+  void aMonitorProvesNothingUntilTheServerHasShownTheTablesHistory() throws SQLException {
+    long lsn =
+        Long.parseLong(
+            rig.upstreamRows(
+                    "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('ours', 'pgoutput')")
+                .getFirst());
+    Map<String, String> options =
+        Map.of(
+            "connector",
+            "postgres",
+            "host",
+            "127.0.0.1",
+            "port",
+            "" + server.port(),
+            "database",
+            "shop",
+            "user",
+            "reader",
+            "publication",
+            "For us",
+            "slot",
+            "ours",
+            "slot_owner",
+            "x",
+            "snapshot_number",
+            "2");
+    Relation.Source source =
+        new Relation.Source(
+            new RelationId(1000),
+            RelationHeader.inPublic("s"),
+            List.of(),
+            List.of(),
+            options,
+            false);
+    try (SlotMonitor monitor = new SlotMonitor(source, new SystemClock())) {
+      Found blind = (Found) eventually().until(monitor::latest, Found.class::isInstance);
+      assertThat(blind.wholeMillis()).isZero();
+      assertThat(monitor.sighting()).isNull();
+
+      SlotState state = SlotState.FIRST.with().snapshot(2).lsn(lsn).shift(1L << 40).build();
+      var _ =
+          monitor
+              .keeper()
+              .planned(state, new SourceProgress("", new long[1], new long[1], 0, 0, 0, state), 0);
+      Found whole =
+          eventually().until(() -> (Found) monitor.latest(), found -> found.wholeMillis() > 0);
+      assertThat(whole.ends()[0]).isGreaterThanOrEqualTo(state.offset());
+    } finally {
+      rig.upstream("SELECT pg_drop_replication_slot('ours')");
     }
   }
 
