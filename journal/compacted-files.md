@@ -17,7 +17,7 @@ A compaction writes its output before it deletes its inputs. [The first design](
 3. The files that it overlaps are read if they have at most eight times its rows. If they have more, eight rows of each of the nearest 256 are fetched, and only those files are read of which it has one.
 4. It is refused if they have each row of the sample, and most of them just as often. Mere presence would refuse every file of a narrow table, such as one of shops alone.
 
-A first view must not wait for its files to be read twice. So before it, and in a look of over 1,000 files, only 16 are examined: the largest whose ranges all end just where a smaller file's do, and have room for an id or a time.
+A first view must not wait for its files to be read twice. So before it, if the new files have over 2 million rows, and in a look of over 1,000 files, only 16 are examined: the largest whose ranges all end just where a smaller file's do, and have room for an id or a time.
 
 Speeds were not measured. The leader reads a file in doubt once more, and in step 3 up to eight times as much.
 
@@ -26,4 +26,4 @@ Speeds were not measured. The leader reads a file in doubt once more, and in ste
 - A rewrite that adds or changes rows.
 - A compaction of a few files among many, in a narrow table whose rows recur in the others.
 - A small part of a much larger input, if it has none of that file's eight rows.
-- Before the first view: outputs in several parts, and files without an id or a time.
+- Before the first view of over 2 million rows: outputs in several parts, and files without an id or a time.

@@ -24,4 +24,6 @@ Only a logged fact tells a new folder from an unmounted one. A store that rememb
 
 A build with gaps starts an epoch or two later, once its catalog has them. Gaps are stretches of offsets, so files that expire oldest first take one for each partition. They end at what the source has committed, since the view gets all later rows from the live reader.
 
+`StoreFailuresTest` fails each call of a store in turn, with each kind, under a look, a live reader and a replay. `ArchiveFileTest` does so under an archive's reader.
+
 A file that goes during the build fails it. Adding to the gaps meanwhile was considered. But the leader cannot know how much of the file the open epochs have read, and a gap that is too large would later let a replacement drop rows.

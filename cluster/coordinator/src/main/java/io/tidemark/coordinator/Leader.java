@@ -186,7 +186,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     slotReleases = new SlotReleases(clock, state, connectors, this::append);
     meter = new BackfillMeter(state, watch);
-    resumptions = new Resumptions(clock, state, watch, this::append);
+    resumptions = new Resumptions(clock, register::agreedWallMillis, state, watch, this::append);
     archives =
         new ArchiveSupervisor(
             platform, state, workers, watch, register::agreedWallMillis, this::append);

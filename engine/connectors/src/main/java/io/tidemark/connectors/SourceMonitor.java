@@ -71,6 +71,16 @@ public interface SourceMonitor extends AutoCloseable {
     /** Returns the offsets before some others whose events were gone at the last look. */
     List<SourceGaps.Gap> goneBefore(long[] offsets);
 
+    /** Returns the offsets that hold nothing any more, as those of skipped files. */
+    default List<SourceGaps.Gap> struck() {
+      return List.of();
+    }
+
+    /** Returns whether its user has said that no more will come, and it has found all since. */
+    default boolean isFinished() {
+      return false;
+    }
+
     /** Returns why a look since that time could not make them whole, or null. */
     @Nullable String refusalSince(long millis);
   }

@@ -5,15 +5,38 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntConsumer;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** An object store in memory, for real threads. */
 public final class MemoryStore implements WholeObjects {
   public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   public final AtomicInteger calls = new AtomicInteger();
   public volatile boolean isAway;
-  public volatile @Nullable RuntimeException bug;
+
+  /** Gets the number of each call, and may throw in its place. */
+  public volatile IntConsumer atCall = _ -> {};
+
+  /** Returns each kind of failure that a store has. */
+  public static List<RuntimeException> failures() {
+    return List.of(
+        new ObjectStoreFailure("away", true),
+        new ObjectStoreFailure("refused", false),
+        ObjectStoreFailure.vacant("not mounted"),
+        ObjectStoreFailure.gone("missing"),
+        ObjectStoreFailure.unreadable("too large"),
+        new IllegalStateException("a bug"));
+  }
+
+  /** Counts the calls anew, and fails one of them. */
+  public void failAt(int call, RuntimeException failure) {
+    calls.set(0);
+    atCall = each -> {
+      if (each == call) {
+        throw failure;
+      }
+    };
+  }
 
   @Override
   public NavigableMap<String, byte[]> objects() {
@@ -54,10 +77,8 @@ public final class MemoryStore implements WholeObjects {
   }
 
   private void begin() {
-    calls.incrementAndGet();
-    if (bug != null) {
-      throw bug;
-    } else if (isAway) {
+    atCall.accept(calls.incrementAndGet());
+    if (isAway) {
       throw new ObjectStoreFailure("the store does not answer", true);
     }
   }

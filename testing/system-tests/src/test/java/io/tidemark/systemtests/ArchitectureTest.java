@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.runtime.Clock;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maven lets a module use whatever its dependencies use. These rules say what it may. */
@@ -164,6 +165,17 @@ class ArchitectureTest {
         .should()
         .callMethod(Relation.Source.class, "paused")
         .check(CODE);
+  }
+
+  @Test
+  void onlyKnownClassesAskOneNodeForTheTimeOfDay() throws IOException {
+    List<String> known =
+        Resources.readLines(Resources.getResource("own-clock-readers.txt"), UTF_8);
+
+    assertThat(CODE.get(Clock.class).getMethod("wallMillis").getAccessesToSelf())
+        .map(call -> call.getOriginOwner().getName().replaceAll("io.tidemark.|\\$.*", ""))
+        .as("what deletes or is stored goes by NodeRegistry.agreedWallMillis; list any other use")
+        .isSubsetOf(known);
   }
 
   @Test

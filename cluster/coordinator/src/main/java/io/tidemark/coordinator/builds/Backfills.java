@@ -263,7 +263,7 @@ public final class Backfills {
           .misreading(relation, source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
-        checks.misjudgement(view).ifPresent(reason -> fail(view, reason));
+        checks.misjudgement(view, watch::listing).ifPresent(reason -> fail(view, reason));
       }
     }
     for (Build build : catalog.builds()) {

@@ -23,6 +23,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.OffsetSet;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.protocol.ReplayAudit;
+import io.tidemark.plan.source.SourceGaps;
 import java.util.stream.Stream;
 
 /**
@@ -88,12 +93,13 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
   }
 
   /** Returns why a view that has caught up does not count the events that its sources accepted. */
-  Optional<String> misjudgement(RelationId view) {
+  Optional<String> misjudgement(RelationId view, Function<RelationId, SourceMonitor.@Nullable Listing> listings) {
     BackfillProgress progress = requireNonNull(epoch.builds().get(view));
     for (RelationId source : progress.audits().keySet()) {
       RejectedOffsets list = requireNonNull(requireNonNull(epoch.sources().get(source)).rejected());
       RejectedOffsets.Tally owed = RejectionLists.owed(progress, source, list);
-      if (!owed.equals(RejectedOffsets.Tally.ZERO)) {
+      if (!owed.equals(RejectedOffsets.Tally.ZERO)
+ && !owed.equals(passedOver(view, source, list, listings.apply(source)))) {
         return Optional.of(
             "\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s; %s"
                 .formatted(
@@ -108,6 +114,20 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the audited rejections that are known to lie in files which a replay does not open. */
+  private RejectedOffsets.Tally passedOver(
+      RelationId view, RelationId source, RejectedOffsets list, SourceMonitor.@Nullable Listing files) {
+    if (files == null) {
+      return RejectedOffsets.Tally.ZERO;
+    }
+    long[] from = requireNonNull(epoch.replayAudit(view, source)).from();
+    List<SourceGaps.Gap> gaps = ((Relation.View) catalog.get(view)).gapsIn(source);
+    return OffsetSet.of(Stream.concat(files.struck().stream(), gaps.stream()).toList()).gaps().stream()
+        .filter(gap -> ReplayAudit.covers(from, gap.partition(), gap.from()))
+        .map(list::tallyWithin)
+        .reduce(RejectedOffsets.Tally.ZERO, RejectedOffsets.Tally::plus);
   }
 
   /**

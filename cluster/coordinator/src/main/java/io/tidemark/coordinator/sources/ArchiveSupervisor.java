@@ -116,7 +116,7 @@ public final class ArchiveSupervisor {
                         archive.agreed(progress.offsets().length),
                         archive.failure(),
                         mayCollect,
-                        !source.paused() && (topic == null || topic.cleanup().compacts()),
+                        !SourceState.isPaused(source) && (topic == null || topic.cleanup().compacts()),
                         nowMillis)));
       }
     }

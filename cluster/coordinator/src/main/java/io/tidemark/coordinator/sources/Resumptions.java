@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each RESUME until the source's log has said what it still has, and then decides it. */
@@ -32,6 +33,7 @@ public final class Resumptions {
   private static final Verdict GO_ON = new GoOn(null);
 
   private final Clock clock;
+  private final LongSupplier agreedMillis;
   private final ClusterState state;
   private final SourceWatch watch;
   private final Consumer<CommitLogRecord> log;
@@ -40,8 +42,9 @@ public final class Resumptions {
   private final Map<CommitLogRecord.Submitted, Long> held = new LinkedHashMap<>();
 
   public Resumptions(
-      Clock clock, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
+      Clock clock, LongSupplier agreedMillis, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
     this.clock = clock;
+    this.agreedMillis = agreedMillis;
     this.state = state;
     this.watch = watch;
     this.log = log;
@@ -307,11 +310,13 @@ public final class Resumptions {
       compacted = missesRecords(trial.failure());
     }
     long[] offsets = source.gaps().past(progress.offsets());
+    // A time that lies ahead would excuse all gaps until then.
+    long nowMillis = Math.min(clock.wallMillis(), agreedMillis.getAsLong());
     SourceGaps gaps =
         new SourceGaps(
             History.of(found).goneAfter(offsets),
             // A loss that the trial has not reached is not accepted, so the source stops there.
-            compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
+            compacted ? nowMillis : source.gaps().acceptedMillis(),
             Stream.concat(
                     compacted
                         ? Offsets.gaps(History.of(found).readableFrom(offsets), found.ends())

@@ -100,6 +100,11 @@ public sealed interface SourceState {
             .orElse(null);
   }
 
+  /** Returns whether it is paused, also if it has stopped besides. */
+  static boolean isPaused(Relation.Source source) {
+    return source.paused();
+  }
+
   /** Returns the state of a source that does not go on by itself, or null if it does. */
   static @Nullable SourceState standstillOf(Relation.Source source, ClusterState state) {
     return standstill(source, state.failureOf(source.id()));

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the commit before
  * @param log the leader's latest look at the source's log, if it can be reached
  * @param sighting the latest word on its partitions, which needs only one broker
+ * @param isFinished see {@link SourceMonitor.Listing#isFinished}
  */
 public record WatermarkSummary(
     EpochPlan.Feed feed,
@@ -38,7 +40,10 @@ public record WatermarkSummary(
     CommittedEpoch previous,
     SourceMonitor.@Nullable Found log,
     SourceMonitor.@Nullable Sighting sighting,
-    WatermarkCeiling ceiling) {
+    WatermarkCeiling ceiling,
+    boolean isFinished) {
+  private static final long END_MICROS =
+      Instant.parse("9999-01-01T00:00:00Z").toEpochMilli() * 1000;
 
   /**
    * A leap of the time is a step of the clocks or a freeze, so no partition has been quiet for it.
@@ -86,6 +91,9 @@ public record WatermarkSummary(
             .mapToLong(p -> live[p])
             .min()
             .orElseGet(() -> LongStream.of(live).max().orElse(Watermark.NONE));
+    if (isFinished && IntStream.range(0, offsets.length).allMatch(p -> isQuiet(p, offsets[p]))) {
+      reached = END_MICROS;
+    }
     return new WatermarkProgress(
         Math.max(before.dueMicros(), ceiling.limit(reached, offsets.length, sighting, wallMillis)),
         reached,

@@ -18,6 +18,18 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.types.Stamp;
+import io.tidemark.plan.progress.ConnectorState;
 import org.junit.jupiter.api.Test;
 
 /** A RESUME is decided for the source that it will act on, whatever is renamed around it. */
@@ -25,6 +37,9 @@ class ResumptionsTest {
   private static final RequestId REQUEST = new RequestId(1, 1000, 0);
   private static final Statement.Ddl RESUME =
       new Statement.PauseSource(QualifiedName.inPublic("orders"), false);
+
+  private static final Statement.Ddl SKIP_GAPS =
+ new Statement.PauseSource(QualifiedName.inPublic("next"), false, true, null, null, null);
 
   private final LoggedDdl log = new LoggedDdl();
   private final List<CommitLogRecord> decided = new ArrayList<>();
@@ -57,10 +72,56 @@ class ResumptionsTest {
     assertThat(log.state.whyStopped(missingDeletes)).isNotNull();
   }
 
+  @Test
+  void aLeaderWhoseClockIsAheadDatesNoAcceptanceOfGapsInTheFuture() {
+    ManualClock clock = new ManualClock();
+    long agreedMillis = clock.wallMillis();
+    clock.advance(Duration.ofDays(60));
+    commitARead();
+    SourceWatch watch = new SourceWatch(clock, new Log(clock));
+    watch.follow(log.catalog());
+
+    new Resumptions(clock, () -> agreedMillis, log.state, watch, log::log)
+        .take(new CommitLogRecord.Submitted(new NodeId("gateway"), REQUEST, new Command.Define(SKIP_GAPS)));
+
+    assertThat(((Relation.Source) log.catalog().get(missingDeletes)).gaps().acceptedMillis())
+        .isEqualTo(agreedMillis);
+  }
+
+  private void commitARead() {
+    Stamp before = log.state.history().latest().stamp();
+    SourceProgress read =
+        new SourceProgress("log", new long[1], new long[1], 0, 0, 0, ConnectorState.none());
+    CommittedEpoch epoch =
+        new CommittedEpoch(new Stamp(0, before.epoch() + 1), 0, 0, 0, log.catalog().version(),
+            new TreeMap<>(Map.of(missingDeletes, read)), new TreeMap<>(), List.of());
+    log.state.apply(new CommitLogRecord.Commit(before, epoch, 0, new TreeMap<>(), List.of()));
+  }
+
+  private record Log(Clock clock) implements Connectors, SourceMonitor {
+    @Override
+    public SourceMonitor monitor(Relation.Source source) {
+      return this;
+    }
+
+    @Override
+    public SourceReader reader(Relation.Source source, BitSet columns) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Finding latest() {
+      return new Found("log", new long[1], new long[] {9}, clock.wallMillis());
+    }
+
+    @Override
+    public void close() {}
+  }
+
   private void decide(Statement.Ddl ddl) {
     Clock clock = new ManualClock();
     // No source has been read, so none is asked.
-    new Resumptions(clock, log.state, new SourceWatch(clock, null), decided::add)
+    new Resumptions(clock, clock::wallMillis, log.state, new SourceWatch(clock, null), decided::add)
         .take(
             new CommitLogRecord.Submitted(new NodeId("gateway"), REQUEST, new Command.Define(ddl)));
   }

@@ -54,10 +54,14 @@ final class ClaimedRows {
     Arrays.stream(vectors).forEach(Vector::clear);
     for (Claim claim : claims) {
       DecodedRows slice = claim.slice;
+      if (slice == null) {
+        // The leader's audit allows for what the source has rejected there.
+        continue;
+      }
       boolean mayBeRejected =
           sink.isReplay()
               && !sink.hasAccepted(claim.partition, claim.from, claim.from + claim.count);
-      if (mayBeRejected || (slice != null && !slice.misfits().isEmpty())) {
+      if (mayBeRejected || !slice.misfits().isEmpty()) {
         judge(claim, sink);
       } else {
         add(claim, 0, claim.count);
@@ -70,13 +74,13 @@ final class ClaimedRows {
   }
 
   private void judge(Claim claim, SourceReader.Sink sink) {
-    DecodedRows slice = claim.slice;
+    DecodedRows slice = requireNonNull(claim.slice);
     int plainFrom = 0;
     for (int i = 0; i < claim.count; i++) {
       long offset = claim.from + i;
       Verdict verdict = sink.verdictOn(claim.partition, offset);
       List<DecodedRows.Misfit> misfits =
-          slice == null ? null : slice.misfits().get(claim.firstRow + i);
+          slice.misfits().get(claim.firstRow + i);
       if (verdict != Verdict.REJECTED && misfits == null) {
         continue;
       }
@@ -103,8 +107,8 @@ final class ClaimedRows {
   }
 
   private void add(Claim claim, int from, int to) {
-    DecodedRows slice = claim.slice;
-    if (slice != null && from < to) {
+    DecodedRows slice = requireNonNull(claim.slice);
+    if (from < to) {
       for (int column : wanted) {
         vectors[column].addRange(
             requireNonNull(slice.columns()[column]), claim.firstRow + from, claim.firstRow + to);

@@ -35,6 +35,7 @@ final class Compactions {
   /** They bound what one look compares and reads. */
   private static final int MOST_COMPARED = 1000;
 
+  private static final int MOST_UNCOUNTED_ROWS = 1 << 21;
   private static final int MOST_SUSPECTS = 16;
   private static final int MOST_WITNESSED = 256;
   private static final int MOST_ENDS = 12;
@@ -55,7 +56,7 @@ final class Compactions {
    * Returns, for those of some new files that repeat others, the name of one of these.
    *
    * @param isCounted whether views have the listed files' rows. New files are then read through
-   *     anyway, while a first view must not wait for that.
+   *     anyway, while a first view must not wait long for that.
    */
   Map<ObjectStore.Version, String> among(
       List<FoundFile> fresh, List<FoundFile> listed, boolean isCounted, BooleanSupplier isOver) {
@@ -65,7 +66,7 @@ final class Compactions {
       verdicts.values().removeIf(origin -> origin.isPresent() && !names.contains(origin.get()));
     }
     List<FoundFile> suspects =
-        isCounted && fresh.size() <= MOST_COMPARED ? fresh : withEndsOfSmaller(fresh, listed);
+        fresh.size() <= MOST_COMPARED && (isCounted || rowsIn(fresh) <= MOST_UNCOUNTED_ROWS) ? fresh : withEndsOfSmaller(fresh, listed);
     for (FoundFile file : suspects) {
       if (!verdicts.containsKey(file.object()) && !isOver.getAsBoolean()) {
         List<FoundFile> candidates =

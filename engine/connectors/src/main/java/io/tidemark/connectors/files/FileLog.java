@@ -143,15 +143,19 @@ final class FileLog {
 
   /** Returns the offsets before some others whose files have been deleted or changed. */
   List<SourceGaps.Gap> goneBefore(long[] offsets) {
-    List<SourceGaps.Gap> gone = new ArrayList<>();
-    for (int p = 0; p < Math.min(partitions.size(), offsets.length); p++) {
+    return offsetsOf(FoundFile.Fate.GONE, offsets);
+  }
+
+  List<SourceGaps.Gap> offsetsOf(FoundFile.Fate fate, long[] before) {
+    List<SourceGaps.Gap> found = new ArrayList<>();
+    for (int p = 0; p < Math.min(partitions.size(), before.length); p++) {
       for (Piece piece : partitions.get(p)) {
-        if (piece.from < offsets[p] && files.get(piece.file).fate() == FoundFile.Fate.GONE) {
-          gone.add(new SourceGaps.Gap(p, piece.from, Math.min(piece.to, offsets[p])));
+        if (piece.from < before[p] && files.get(piece.file).fate() == fate) {
+          found.add(new SourceGaps.Gap(p, piece.from, Math.min(piece.to, before[p])));
         }
       }
     }
-    return OffsetSet.of(gone).gaps();
+    return OffsetSet.of(found).gaps();
   }
 
   static FileList pack(List<FoundFile> files) {

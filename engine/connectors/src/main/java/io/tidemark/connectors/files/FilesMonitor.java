@@ -195,6 +195,18 @@ final class FilesMonitor implements SourceMonitor, SourceMonitor.Listing, Progre
   }
 
   @Override
+  public List<SourceGaps.Gap> struck() {
+    return FileLog.of(committed.files(), source.partitions()).offsetsOf(FoundFile.Fate.VOID, ends);
+  }
+
+  @Override
+  public boolean isFinished() {
+    // Other options make another monitor, so all its looks have begun after the statement.
+    Outcome known = last;
+    return source.isFinished() && known != null && known.failure == null && proposed == null;
+  }
+
+  @Override
   public List<SourceGaps.Gap> goneBefore(long[] offsets) {
     return log.goneBefore(offsets);
   }

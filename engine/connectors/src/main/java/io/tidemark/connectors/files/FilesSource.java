@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipped the files that a user has told it to pass over
  * @param expired those whose rows, as a user has said, go into no other file when they leave
  * @param distinct those that, as a user has said, repeat no other file
+ * @param isFinished whether a user has said that no more files will come
  * @param refusesMisfits whether a row that does not fit bars its file, and is not rejected
  */
 public record FilesSource(
@@ -44,10 +45,10 @@ public record FilesSource(
     FileNames skipped,
     FileNames expired,
     FileNames distinct,
+    boolean isFinished,
     boolean refusesMisfits,
     RowShape shape,
-    FormerLengths lengths)
-    implements SourceType {
+    FormerLengths lengths) {
   private static final int USUAL_PARTITIONS = 64;
   private static final int MOST_PARTITIONS = 4096;
 
@@ -80,6 +81,7 @@ public record FilesSource(
         FileNames.of(options, "skip_files", place),
         FileNames.of(options, "expired_files", place),
         FileNames.of(options, "distinct_files", place),
+        options.choice("finished", "false", "true").equals("true"),
         ErrorPolicy.stopsBy(options),
         new RowShape(
             source.columns(),
@@ -116,22 +118,12 @@ public record FilesSource(
     };
   }
 
-  @Override
-  public SourceMonitor monitor(Surroundings surroundings) {
-    return new FilesMonitor(this, surroundings);
-  }
-
-  @Override
-  public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
-    return new FilesReader(this, surroundings, wanted);
-  }
-
   /** Two sources of one URL may have found its files in another order. */
   String identity() {
     return "files/" + source.id().value();
   }
 
-  FileFolder folderIn(Surroundings surroundings) {
+  FileFolder folderIn(SourceType.Surroundings surroundings) {
     return new FileFolder(place, surroundings.objectStore(place.store()));
   }
 

@@ -13,8 +13,8 @@ public final class PagesTooLarge extends RuntimeException {
    */
   public PagesTooLarge(long bytes, long mostBytes) {
     super(
-        "its footer or its pages need %d MB at once, and this node has %d MB for that; write it with smaller row groups, or give the nodes more memory"
-            .formatted(bytes >> 20, mostBytes >> 20),
+        "its footer or its pages need more at once than the %d MB that this node has for them; write it with smaller pages or row groups, or give the nodes more memory"
+            .formatted(mostBytes >> 20),
         null,
         false,
         false);

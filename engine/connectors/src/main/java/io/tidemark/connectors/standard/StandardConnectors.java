@@ -52,6 +52,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import io.tidemark.connectors.files.FilesConnector;
 import org.jspecify.annotations.Nullable;
 
 /** The connectors that come with the engine. Safe from any thread. */
@@ -236,7 +237,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             }
             yield MarketplaceSource.of(source, options);
           }
-          case "files" -> FilesSource.of(source, options);
+          case "files" -> new FilesConnector(FilesSource.of(source, options));
           default -> throw options.invalid("connector", "kafka, postgres, files or marketplace");
         };
     options.refuseUnknown();

@@ -21,6 +21,9 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import com.google.common.collect.Lists;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFileTest {
@@ -97,6 +100,30 @@ class ArchiveFileTest {
       assertThatThrownBy(() -> chain.lastUpTo(offset))
           .hasMessageContaining(chain.nameOf(Math.min(99_999, offset / 1000) * 1000));
       assertThat(objects.calls).hasValueLessThan(40);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.tidemark.connectors.MemoryStore#failures")
+  void noFailureOfAnyCallMakesACursorPassOverRecords(RuntimeException failure) throws Exception {
+    List<Event> events = LongStream.range(0, 40).mapToObj(at -> new Event(at, 1, null, "v" + at)).toList();
+    Lists.partition(events, 2).forEach(file -> write("lz4", file.getFirst().offset, file));
+
+    for (int call = 1; call == 1 || objects.calls.get() >= call - 1; call++) {
+      objects.failAt(call, failure);
+      ArchiveCursor cursor = new ArchiveCursor(List.of(chain), 3);
+      List<Event> read = new ArrayList<>();
+      int failures = 0;
+      for (long at = 0; at < events.size(); ) {
+        try {
+          Piece piece = cursor.read(at, events.size(), 1 << 20, new ReadingRights.Right(events.size(), null, events.size()));
+          read.addAll(eventsIn(piece));
+          at = piece.next();
+        } catch (RuntimeException e) {
+          assertThat(++failures).as("call %d: %s", call, e).isOne();
+        }
+      }
+      assertThat(read).as("call %d", call).isEqualTo(events);
     }
   }
 

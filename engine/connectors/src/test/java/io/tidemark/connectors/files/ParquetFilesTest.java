@@ -194,7 +194,7 @@ class ParquetFilesTest {
     var _ = write(1);
     FileFolder folder = new FileFolder(FilePlace.of("test", FILE), store);
     ObjectStore.Version object = folder.listWhole().getFirst();
-    store.bug = new NullPointerException("a key is blank");
+    store.atCall = _ -> { throw new NullPointerException("a key is blank"); };
 
     assertThatThrownBy(() -> folder.open(object, _ -> {}))
         .isInstanceOfSatisfying(ObjectStoreFailure.class, e -> assertThat(e.isLoss()).isFalse());

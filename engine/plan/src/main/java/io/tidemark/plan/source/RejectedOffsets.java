@@ -234,6 +234,23 @@ public record RejectedOffsets(
     return from;
   }
 
+  /** Returns the tally of those that are known to lie in a gap. */
+  public Tally tallyWithin(SourceGaps.Gap gap) {
+    Tally sum = Tally.ZERO;
+    for (Span span : spans) {
+      long from = Math.max(span.from, gap.from());
+      long to = span.partition == gap.partition() ? Math.min(span.to, gap.to()) : from;
+      if (to - from == span.to - span.from) {
+        sum = sum.plus(span.tally);
+      } else if (span.isFull()) {
+        for (long offset = from; offset < to; offset++) {
+          sum = sum.plus(Tally.of(span.partition, offset));
+        }
+      }
+    }
+    return sum;
+  }
+
   /** Returns the tally of all rejections. */
   public Tally tally() {
     return tallyFrom(new long[0], new long[0]);

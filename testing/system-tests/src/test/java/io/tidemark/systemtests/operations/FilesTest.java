@@ -419,6 +419,34 @@ class FilesTest {
     assertThat(run(sql, "TABLE in_time")).isEqualTo(totalsOf(52_560));
   }
 
+  @Test
+  void finishedFilesKeepNoWindowOfAnotherSourceOpen() throws Exception {
+    String day = "SELECT timestamp '2025-01-%s' AS ts";
+    for (String name : List.of("ended", "recent")) {
+      Path folder = dir.resolve(name);
+      write(folder.resolve("0.parquet"), day.formatted(name.equals("ended") ? "01" : "05"), "");
+      run(sql, source(name, "ts timestamptz, WATERMARK FOR ts AS ts", folder)
+          .replace("'parquet'", "'parquet', partitions = 1"));
+    }
+    write(dir.resolve("recent/1.parquet"), day.formatted("09"), "");
+    String days =
+        "CREATE MATERIALIZED VIEW %s AS SELECT date_trunc('day', ts) AS day, count(*) FROM (TABLE recent UNION ALL TABLE ended) e GROUP BY 1 EMIT ON WINDOW CLOSE";
+    String closed = "SELECT string_agg(extract(day FROM day) || ':' || count, ' ' ORDER BY day) FROM ";
+    run(sql, days.formatted("days"));
+    assertThat(run(sql, "SELECT count(*) FROM days")).isEqualTo("0");
+
+    // No look need have found this one yet.
+    write(dir.resolve("ended/1.parquet"), day.formatted("02"), "");
+    run(sql, "ALTER SOURCE ended SET (finished = 'true')");
+    await(sql, closed + "days", "1:1 2:1 5:1");
+
+    write(dir.resolve("ended/2.parquet"), day.formatted("03"), "");
+    run(sql, days.formatted("days_again"));
+    assertThat(run(sql, closed + "days_again")).isEqualTo("1:1 2:1 5:1");
+    assertThat(run(sql, closed + "days")).isEqualTo("1:1 2:1 5:1");
+    assertThat(run(sql, "SELECT count(*) FROM tidemark.late_events WHERE source = 'ended'")).isEqualTo("1");
+  }
+
   /**
    * Spark 4.1 wrote {@code SELECT date'0001-01-01' d, timestamp'0001-01-01' ts} to it, with {@code
    * datetimeRebaseModeInWrite} and {@code int96RebaseModeInWrite} set to {@code LEGACY}.

@@ -309,7 +309,7 @@ class RewrittenFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"whole, 1, true", "split, 3, true", "early, 1, false"})
+  @CsvSource({"whole, 1, true", "split, 3, true", "early, 1, false", "early_split, 3, false"})
   void aCompactionIsRefusedWhileItsInputsAreStillThere(String source, int parts, boolean hasView)
       throws Exception {
     Path folder = dir.resolve(source);
@@ -409,6 +409,23 @@ class RewrittenFilesTest {
     Files.delete(last);
     look("tenants");
     assertThat(run(sql, "TABLE tenants_totals")).startsWith("30 ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"few, 10, 1", "many, 200, 64"})
+  void theScatteredRejectionsOfASkippedFileBarNoBackfill(String source, int ids, int partitions) throws Exception {
+    Path folder = dir.resolve(source);
+    String rows = "SELECT CASE WHEN range %% 4 < 2 THEN (range // 4 * 2 + range %% 4)::text ELSE 'n/a' END AS id FROM range(%d, %d)";
+    write(folder.resolve("0.parquet"), rows.formatted(0, 2 * ids - 1), "");
+    write(folder.resolve("1.parquet"), rows.formatted(2 * ids - 1, 4 * ids), "");
+    run(sql, source(source, "id integer", folder).replace("'parquet'", "'parquet', on_error = 'reject', partitions = " + partitions));
+    run(sql, totals(source + "_totals", source));
+    run(sql, "ALTER SOURCE %s SET (skip_files = '1.parquet')".formatted(source));
+
+    // Its rejections are joined with the others while the backfill runs.
+    write(folder.resolve("2.parquet"), rows.formatted(2 * ids, 6 * ids), "");
+    rebuild(source);
+    assertBothCount(source, 3 * ids);
   }
 
   /** Makes a source of two files, and its view. */

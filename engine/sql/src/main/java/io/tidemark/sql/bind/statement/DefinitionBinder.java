@@ -74,7 +74,7 @@ final class DefinitionBinder {
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
               + "|key_order|missing_(offsets|fields)|json_strings|former_json_strings|on_flattened|archive(_.*)?"
-              + "|endpoint|region|access_key_id|secret_access_key|session_token|(skip|expired|distinct)_files");
+              + "|endpoint|region|access_key_id|secret_access_key|session_token|(skip|expired|distinct)_files|finished");
 
   private DefinitionBinder() {}
 
