@@ -6,6 +6,6 @@ Found by a model that tested release 0.6.0's history. A view with `history = 'av
 
 **Fix.** [Readers never choose to skip](../skipping-is-logged.md). Whatever a backfill cannot read fails it, unless the catalog lists it among the view's gaps. That also ends the wait of a first view at a damaged page. The upgrade marks the views of files that 0.6.0 built with `'available'` or `'discard'`, since nothing says what they lack.
 
-**Test.** `RewrittenFilesTest#availableHistoryLeavesOutNoFileThatIsStillListed`.
+**Tests.** `RewrittenFilesTest#availableHistoryLeavesOutNoFileThatIsStillListed`, `StoreFailuresTest`, `SourceBugsTest#onlyAViewThatAcceptedLossesMayLackFiles`.
 
 **Left.** A file that goes after such a backfill has begun, and before it is read, now fails the statement. The next attempt goes without it.

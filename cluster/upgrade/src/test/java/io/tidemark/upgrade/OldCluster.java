@@ -216,6 +216,13 @@ final class OldCluster {
     return this;
   }
 
+  /** Records a view's start as a view that accepts losses got one, with nothing on its gaps. */
+  OldCluster startedAtWhatWasLeft(String name, String source) {
+    Relation.View view = (Relation.View) catalog.get(idOf(name));
+    catalog = catalog.updating(view.backfilledFrom(Map.of(idOf(source), List.of(0L)), Map.of()));
+    return this;
+  }
+
   private RelationId idOf(String name) {
     return catalog.find(name).orElseThrow().id();
   }

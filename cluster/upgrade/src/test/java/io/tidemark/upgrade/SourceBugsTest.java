@@ -94,6 +94,26 @@ class SourceBugsTest {
         .hasSize(isMarked ? 1 : 0);
   }
 
+  @Test
+  void onlyAViewThatAcceptedLossesMayLackFiles() {
+    OldCluster cluster =
+        new OldCluster()
+            .under(6)
+            .run(
+                "CREATE SOURCE s (id int) WITH (connector = 'files', url = 'file:///lake/', format = 'parquet')")
+            .run("CREATE MATERIALIZED VIEW whole AS SELECT count(*) FROM s")
+            .run(
+                "CREATE MATERIALIZED VIEW rest WITH (history = 'available') AS SELECT count(*) FROM s")
+            .startedAtWhatWasLeft("rest", "s");
+
+    assertThat(cluster.laterDefectsOf("whole")).isEmpty();
+    assertThat(cluster.laterDefectsOf("rest"))
+        .singleElement()
+        .extracting(Defect::cause)
+        .asString()
+        .contains("left out any file");
+  }
+
   private static List<Defect> apartFromFlattening(OldCluster cluster) {
     return cluster.laterDefectsOf("s").stream().filter(mark -> !isForFlattening(mark)).toList();
   }

@@ -5,8 +5,9 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.IntConsumer;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** An object store in memory, for real threads. */
 public final class MemoryStore implements WholeObjects {
@@ -31,11 +32,12 @@ public final class MemoryStore implements WholeObjects {
   /** Counts the calls anew, and fails one of them. */
   public void failAt(int call, RuntimeException failure) {
     calls.set(0);
-    atCall = each -> {
-      if (each == call) {
-        throw failure;
-      }
-    };
+    atCall =
+        each -> {
+          if (each == call) {
+            throw failure;
+          }
+        };
   }
 
   @Override
@@ -68,6 +70,17 @@ public final class MemoryStore implements WholeObjects {
         .filter(each -> !each.name().contains("/"))
         .limit(limit)
         .toList();
+  }
+
+  /** Each object is a page of its own. */
+  @Override
+  public void walk(String name, Consumer<Version> visitor) {
+    WholeObjects.super.walk(
+        name,
+        object -> {
+          begin();
+          visitor.accept(object);
+        });
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.runtime.Clock;
 import io.tidemark.server.node.Roles;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
@@ -33,7 +34,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.runtime.Clock;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maven lets a module use whatever its dependencies use. These rules say what it may. */
@@ -169,8 +169,7 @@ class ArchitectureTest {
 
   @Test
   void onlyKnownClassesAskOneNodeForTheTimeOfDay() throws IOException {
-    List<String> known =
-        Resources.readLines(Resources.getResource("own-clock-readers.txt"), UTF_8);
+    List<String> known = Resources.readLines(Resources.getResource("own-clock-readers.txt"), UTF_8);
 
     assertThat(CODE.get(Clock.class).getMethod("wallMillis").getAccessesToSelf())
         .map(call -> call.getOriginOwner().getName().replaceAll("io.tidemark.|\\$.*", ""))

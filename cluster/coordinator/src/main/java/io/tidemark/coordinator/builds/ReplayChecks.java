@@ -2,6 +2,8 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.OffsetSet;
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.ReadingChanges;
@@ -13,9 +15,11 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.ReplayAudit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -23,12 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.OffsetSet;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.protocol.ReplayAudit;
-import io.tidemark.plan.source.SourceGaps;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What shows, as of one commit, that a replay counts just the events that its source has accepted.
@@ -93,13 +93,14 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
   }
 
   /** Returns why a view that has caught up does not count the events that its sources accepted. */
-  Optional<String> misjudgement(RelationId view, Function<RelationId, SourceMonitor.@Nullable Listing> listings) {
+  Optional<String> misjudgement(
+      RelationId view, Function<RelationId, SourceMonitor.@Nullable Listing> listings) {
     BackfillProgress progress = requireNonNull(epoch.builds().get(view));
     for (RelationId source : progress.audits().keySet()) {
       RejectedOffsets list = requireNonNull(requireNonNull(epoch.sources().get(source)).rejected());
       RejectedOffsets.Tally owed = RejectionLists.owed(progress, source, list);
       if (!owed.equals(RejectedOffsets.Tally.ZERO)
- && !owed.equals(passedOver(view, source, list, listings.apply(source)))) {
+          && !owed.equals(passedOver(view, source, list, listings.apply(source)))) {
         return Optional.of(
             "\"%s\" %s events that source %s %s, since a schema, a column or the release has changed%s; %s"
                 .formatted(
@@ -118,13 +119,18 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
 
   /** Returns the audited rejections that are known to lie in files which a replay does not open. */
   private RejectedOffsets.Tally passedOver(
-      RelationId view, RelationId source, RejectedOffsets list, SourceMonitor.@Nullable Listing files) {
+      RelationId view,
+      RelationId source,
+      RejectedOffsets list,
+      SourceMonitor.@Nullable Listing files) {
     if (files == null) {
       return RejectedOffsets.Tally.ZERO;
     }
     long[] from = requireNonNull(epoch.replayAudit(view, source)).from();
     List<SourceGaps.Gap> gaps = ((Relation.View) catalog.get(view)).gapsIn(source);
-    return OffsetSet.of(Stream.concat(files.struck().stream(), gaps.stream()).toList()).gaps().stream()
+    return OffsetSet.of(Stream.concat(files.struck().stream(), gaps.stream()).toList())
+        .gaps()
+        .stream()
         .filter(gap -> ReplayAudit.covers(from, gap.partition(), gap.from()))
         .map(list::tallyWithin)
         .reduce(RejectedOffsets.Tally.ZERO, RejectedOffsets.Tally::plus);

@@ -116,7 +116,8 @@ public final class ArchiveSupervisor {
                         archive.agreed(progress.offsets().length),
                         archive.failure(),
                         mayCollect,
-                        !SourceState.isPaused(source) && (topic == null || topic.cleanup().compacts()),
+                        !SourceState.isPaused(source)
+                            && (topic == null || topic.cleanup().compacts()),
                         nowMillis)));
       }
     }

@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each RESUME until the source's log has said what it still has, and then decides it. */
@@ -42,7 +42,11 @@ public final class Resumptions {
   private final Map<CommitLogRecord.Submitted, Long> held = new LinkedHashMap<>();
 
   public Resumptions(
-      Clock clock, LongSupplier agreedMillis, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
+      Clock clock,
+      LongSupplier agreedMillis,
+      ClusterState state,
+      SourceWatch watch,
+      Consumer<CommitLogRecord> log) {
     this.clock = clock;
     this.agreedMillis = agreedMillis;
     this.state = state;

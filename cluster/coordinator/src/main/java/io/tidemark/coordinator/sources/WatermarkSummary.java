@@ -13,6 +13,7 @@ import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.types.RelationId;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**

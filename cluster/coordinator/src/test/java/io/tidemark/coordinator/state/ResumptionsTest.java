@@ -4,32 +4,32 @@ import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.Resumptions;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
-import java.util.ArrayList;
-import java.util.List;
+import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.tidemark.connectors.Connectors;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.types.Stamp;
-import io.tidemark.plan.progress.ConnectorState;
 import org.junit.jupiter.api.Test;
 
 /** A RESUME is decided for the source that it will act on, whatever is renamed around it. */
@@ -39,7 +39,7 @@ class ResumptionsTest {
       new Statement.PauseSource(QualifiedName.inPublic("orders"), false);
 
   private static final Statement.Ddl SKIP_GAPS =
- new Statement.PauseSource(QualifiedName.inPublic("next"), false, true, null, null, null);
+      new Statement.PauseSource(QualifiedName.inPublic("next"), false, true, null, null, null);
 
   private final LoggedDdl log = new LoggedDdl();
   private final List<CommitLogRecord> decided = new ArrayList<>();
@@ -82,7 +82,9 @@ class ResumptionsTest {
     watch.follow(log.catalog());
 
     new Resumptions(clock, () -> agreedMillis, log.state, watch, log::log)
-        .take(new CommitLogRecord.Submitted(new NodeId("gateway"), REQUEST, new Command.Define(SKIP_GAPS)));
+        .take(
+            new CommitLogRecord.Submitted(
+                new NodeId("gateway"), REQUEST, new Command.Define(SKIP_GAPS)));
 
     assertThat(((Relation.Source) log.catalog().get(missingDeletes)).gaps().acceptedMillis())
         .isEqualTo(agreedMillis);
@@ -93,8 +95,15 @@ class ResumptionsTest {
     SourceProgress read =
         new SourceProgress("log", new long[1], new long[1], 0, 0, 0, ConnectorState.none());
     CommittedEpoch epoch =
-        new CommittedEpoch(new Stamp(0, before.epoch() + 1), 0, 0, 0, log.catalog().version(),
-            new TreeMap<>(Map.of(missingDeletes, read)), new TreeMap<>(), List.of());
+        new CommittedEpoch(
+            new Stamp(0, before.epoch() + 1),
+            0,
+            0,
+            0,
+            log.catalog().version(),
+            new TreeMap<>(Map.of(missingDeletes, read)),
+            new TreeMap<>(),
+            List.of());
     log.state.apply(new CommitLogRecord.Commit(before, epoch, 0, new TreeMap<>(), List.of()));
   }
 

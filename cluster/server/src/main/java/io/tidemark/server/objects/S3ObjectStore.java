@@ -59,10 +59,14 @@ final class S3ObjectStore implements ObjectStore {
   private static final int PAST_THE_END = 416;
   private static final int TOO_MANY_REQUESTS = 429;
   private static final int NOT_IMPLEMENTED = 501;
+  private static final int SLOW_DOWN = 503;
   private static final Set<Integer> BUSY = Set.of(408, 409, TOO_MANY_REQUESTS);
 
   /** R2 takes one write of a name a second. The client's own retries may all come sooner. */
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
+
+  /** In each, the client itself tries a few times. */
+  private static final int WRITE_ROUNDS = 3;
 
   /** The metadata that tells which call has made an object. */
   private static final String MAKER = "tidemark-call";
@@ -177,14 +181,16 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   private static PutObjectResponse patiently(Supplier<PutObjectResponse> put) {
-    try {
-      return put.get();
-    } catch (S3Exception e) {
-      if (e.statusCode() != TOO_MANY_REQUESTS) {
-        throw e;
+    for (int round = 1; ; round++) {
+      try {
+        return put.get();
+      } catch (S3Exception e) {
+        if (round == WRITE_ROUNDS
+            || (e.statusCode() != TOO_MANY_REQUESTS && e.statusCode() != SLOW_DOWN)) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(BETWEEN_WRITES);
       }
-      Uninterruptibles.sleepUninterruptibly(BETWEEN_WRITES);
-      return put.get();
     }
   }
 

@@ -31,8 +31,10 @@ class S3ObjectStoreTest {
   /** The headers and parameters that the server answers with 501. */
   private final List<String> lacking = new CopyOnWriteArrayList<>();
 
-  /** Whether it answers 429 to the next write, and to all of the client's own retries of that. */
+  /** Whether it refuses the next write, and all of the client's own retries of that. */
   private volatile boolean isNameBusy;
+
+  private volatile int busyStatus = 429;
 
   private volatile String refusedCall = "";
 
@@ -85,6 +87,14 @@ class S3ObjectStoreTest {
   @Test
   void aNameThatWasJustWrittenIsTriedAgainLater() {
     isNameBusy = true;
+
+    assertThat(store("token").create("f/a", "abc".getBytes(UTF_8))).isTrue();
+  }
+
+  @Test
+  void soIsAWriteToAServerThatAsksToSlowDown() {
+    isNameBusy = true;
+    busyStatus = 503;
 
     assertThat(store("token").create("f/a", "abc".getBytes(UTF_8))).isTrue();
   }
@@ -182,7 +192,7 @@ class S3ObjectStoreTest {
         if (isNameBusy || call.equals(refusedCall)) {
           isNameBusy = false;
           refusedCall = call;
-          exchange.sendResponseHeaders(429, -1);
+          exchange.sendResponseHeaders(busyStatus, -1);
           return;
         }
         checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-md5", List.of()));

@@ -79,8 +79,7 @@ final class ClaimedRows {
     for (int i = 0; i < claim.count; i++) {
       long offset = claim.from + i;
       Verdict verdict = sink.verdictOn(claim.partition, offset);
-      List<DecodedRows.Misfit> misfits =
-          slice.misfits().get(claim.firstRow + i);
+      List<DecodedRows.Misfit> misfits = slice.misfits().get(claim.firstRow + i);
       if (verdict != Verdict.REJECTED && misfits == null) {
         continue;
       }

@@ -66,7 +66,9 @@ final class Compactions {
       verdicts.values().removeIf(origin -> origin.isPresent() && !names.contains(origin.get()));
     }
     List<FoundFile> suspects =
-        fresh.size() <= MOST_COMPARED && (isCounted || rowsIn(fresh) <= MOST_UNCOUNTED_ROWS) ? fresh : withEndsOfSmaller(fresh, listed);
+        fresh.size() <= MOST_COMPARED && (isCounted || rowsIn(fresh) <= MOST_UNCOUNTED_ROWS)
+            ? fresh
+            : withEndsOfSmaller(fresh, listed);
     for (FoundFile file : suspects) {
       if (!verdicts.containsKey(file.object()) && !isOver.getAsBoolean()) {
         List<FoundFile> candidates =

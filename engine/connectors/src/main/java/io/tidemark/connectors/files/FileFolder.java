@@ -70,6 +70,12 @@ record FileFolder(FilePlace place, ObjectStore store) {
 
   /** Returns the files, unless there is none or some job's are not all there. */
   List<ObjectStore.Version> listWhole() {
+    // A job that commits during a listing leaves no mark in it, which may have passed its files.
+    var _ = listOnce();
+    return listOnce();
+  }
+
+  private List<ObjectStore.Version> listOnce() {
     Listing listing = list(_ -> {});
     JobMarks.Gaps gaps = listing.marks.gaps(_ -> false);
     Stream.concat(

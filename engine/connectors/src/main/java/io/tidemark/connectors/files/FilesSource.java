@@ -2,7 +2,6 @@ package io.tidemark.connectors.files;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampUnits;
@@ -18,7 +17,6 @@ import io.tidemark.plan.catalog.FormerLengths;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.ReadingOption;
-import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;

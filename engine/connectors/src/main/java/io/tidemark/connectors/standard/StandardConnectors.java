@@ -10,6 +10,7 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveWork;
+import io.tidemark.connectors.files.FilesConnector;
 import io.tidemark.connectors.files.FilesSource;
 import io.tidemark.connectors.files.ParquetCopies;
 import io.tidemark.connectors.kafka.KafkaSource;
@@ -52,7 +53,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import io.tidemark.connectors.files.FilesConnector;
 import org.jspecify.annotations.Nullable;
 
 /** The connectors that come with the engine. Safe from any thread. */

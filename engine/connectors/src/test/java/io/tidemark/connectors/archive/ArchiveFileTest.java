@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tidemark.connectors.MemoryStore;
 import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.plan.catalog.ArchiveOptions;
@@ -16,14 +17,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import com.google.common.collect.Lists;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFileTest {
@@ -106,7 +106,8 @@ class ArchiveFileTest {
   @ParameterizedTest
   @MethodSource("io.tidemark.connectors.MemoryStore#failures")
   void noFailureOfAnyCallMakesACursorPassOverRecords(RuntimeException failure) throws Exception {
-    List<Event> events = LongStream.range(0, 40).mapToObj(at -> new Event(at, 1, null, "v" + at)).toList();
+    List<Event> events =
+        LongStream.range(0, 40).mapToObj(at -> new Event(at, 1, null, "v" + at)).toList();
     Lists.partition(events, 2).forEach(file -> write("lz4", file.getFirst().offset, file));
 
     for (int call = 1; call == 1 || objects.calls.get() >= call - 1; call++) {
@@ -116,7 +117,12 @@ class ArchiveFileTest {
       int failures = 0;
       for (long at = 0; at < events.size(); ) {
         try {
-          Piece piece = cursor.read(at, events.size(), 1 << 20, new ReadingRights.Right(events.size(), null, events.size()));
+          Piece piece =
+              cursor.read(
+                  at,
+                  events.size(),
+                  1 << 20,
+                  new ReadingRights.Right(events.size(), null, events.size()));
           read.addAll(eventsIn(piece));
           at = piece.next();
         } catch (RuntimeException e) {

@@ -190,11 +190,30 @@ class ParquetFilesTest {
   }
 
   @Test
+  void aJobThatCommitsDuringAListingIsLoadedWhole() {
+    for (String name : List.of("A.parquet", "C.parquet", "D.parquet", "_temporary/B.parquet")) {
+      store.objects.put(name, new byte[1]);
+    }
+    store.atCall =
+        call -> {
+          if (call == 2) {
+            store.objects.put("B.parquet", store.objects.remove("_temporary/B.parquet"));
+          }
+        };
+    FilePlace lake = FilePlace.of("test", Map.of("url", "file:///lake/"));
+
+    assertThat(new FileFolder(lake, store).listWhole()).hasSize(4);
+  }
+
+  @Test
   void aBugInAStoreIsNoDamageOfAFile() {
     var _ = write(1);
     FileFolder folder = new FileFolder(FilePlace.of("test", FILE), store);
     ObjectStore.Version object = folder.listWhole().getFirst();
-    store.atCall = _ -> { throw new NullPointerException("a key is blank"); };
+    store.atCall =
+        _ -> {
+          throw new NullPointerException("a key is blank");
+        };
 
     assertThatThrownBy(() -> folder.open(object, _ -> {}))
         .isInstanceOfSatisfying(ObjectStoreFailure.class, e -> assertThat(e.isLoss()).isFalse());

@@ -110,7 +110,8 @@ class StoreFailuresTest {
   private boolean read(OffsetSet gaps, Rows rows) {
     FilesSource source = sourceOf(listed);
     try (SourceReader reader =
-        new FilesConnector(source).reader(node, new WantedColumns(BitSet.valueOf(new long[] {1})))) {
+        new FilesConnector(source)
+            .reader(node, new WantedColumns(BitSet.valueOf(new long[] {1})))) {
       reader.leaveOut(gaps);
       reader.seek(source.identity(), 0, 0);
       while (reader.position(0) < ENDS[3] && reader.failure().isEmpty()) {
@@ -124,8 +125,11 @@ class StoreFailuresTest {
   }
 
   private FileSurvey.Result look(Relation.Source source) {
-    return new FileSurvey(sourceOf(source), node)
-        .look(FileLog.of(source.files(), 1), new long[1], 2000, false, () -> false);
+    FilesSource files = sourceOf(source);
+    try (ListRoom.Claim room = ListRoom.of(node).claim(files.place())) {
+      return new FileSurvey(files, room, node)
+          .look(FileLog.of(source.files(), 1), new long[1], 2000, false, () -> false);
+    }
   }
 
   private static FilesSource sourceOf(Relation.Source source) {
@@ -150,7 +154,9 @@ class StoreFailuresTest {
   private record Rows(boolean isReplay, List<Long> ids) implements SourceReader.Sink {
     @Override
     public void events(Batch events) {
-      LongStream.of(((LongVector) events.columns()[0]).values).limit(events.size()).forEach(ids::add);
+      LongStream.of(((LongVector) events.columns()[0]).values)
+          .limit(events.size())
+          .forEach(ids::add);
     }
 
     @Override

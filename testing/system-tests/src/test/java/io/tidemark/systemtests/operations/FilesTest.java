@@ -425,13 +425,16 @@ class FilesTest {
     for (String name : List.of("ended", "recent")) {
       Path folder = dir.resolve(name);
       write(folder.resolve("0.parquet"), day.formatted(name.equals("ended") ? "01" : "05"), "");
-      run(sql, source(name, "ts timestamptz, WATERMARK FOR ts AS ts", folder)
-          .replace("'parquet'", "'parquet', partitions = 1"));
+      run(
+          sql,
+          source(name, "ts timestamptz, WATERMARK FOR ts AS ts", folder)
+              .replace("'parquet'", "'parquet', partitions = 1"));
     }
     write(dir.resolve("recent/1.parquet"), day.formatted("09"), "");
     String days =
         "CREATE MATERIALIZED VIEW %s AS SELECT date_trunc('day', ts) AS day, count(*) FROM (TABLE recent UNION ALL TABLE ended) e GROUP BY 1 EMIT ON WINDOW CLOSE";
-    String closed = "SELECT string_agg(extract(day FROM day) || ':' || count, ' ' ORDER BY day) FROM ";
+    String closed =
+        "SELECT string_agg(extract(day FROM day) || ':' || count, ' ' ORDER BY day) FROM ";
     run(sql, days.formatted("days"));
     assertThat(run(sql, "SELECT count(*) FROM days")).isEqualTo("0");
 
@@ -444,7 +447,8 @@ class FilesTest {
     run(sql, days.formatted("days_again"));
     assertThat(run(sql, closed + "days_again")).isEqualTo("1:1 2:1 5:1");
     assertThat(run(sql, closed + "days")).isEqualTo("1:1 2:1 5:1");
-    assertThat(run(sql, "SELECT count(*) FROM tidemark.late_events WHERE source = 'ended'")).isEqualTo("1");
+    assertThat(run(sql, "SELECT count(*) FROM tidemark.late_events WHERE source = 'ended'"))
+        .isEqualTo("1");
   }
 
   /**

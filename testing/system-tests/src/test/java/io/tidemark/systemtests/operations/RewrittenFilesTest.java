@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,7 +38,9 @@ class RewrittenFilesTest {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1));
+    cluster =
+        LocalCluster.start(
+            dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1), Map.of("LC_ALL", "C"));
     sql = cluster.connect(0);
   }
 
@@ -413,12 +416,17 @@ class RewrittenFilesTest {
 
   @ParameterizedTest
   @CsvSource({"few, 10, 1", "many, 200, 64"})
-  void theScatteredRejectionsOfASkippedFileBarNoBackfill(String source, int ids, int partitions) throws Exception {
+  void theScatteredRejectionsOfASkippedFileBarNoBackfill(String source, int ids, int partitions)
+      throws Exception {
     Path folder = dir.resolve(source);
-    String rows = "SELECT CASE WHEN range %% 4 < 2 THEN (range // 4 * 2 + range %% 4)::text ELSE 'n/a' END AS id FROM range(%d, %d)";
+    String rows =
+        "SELECT CASE WHEN range %% 4 < 2 THEN (range // 4 * 2 + range %% 4)::text ELSE 'n/a' END AS id FROM range(%d, %d)";
     write(folder.resolve("0.parquet"), rows.formatted(0, 2 * ids - 1), "");
     write(folder.resolve("1.parquet"), rows.formatted(2 * ids - 1, 4 * ids), "");
-    run(sql, source(source, "id integer", folder).replace("'parquet'", "'parquet', on_error = 'reject', partitions = " + partitions));
+    run(
+        sql,
+        source(source, "id integer", folder)
+            .replace("'parquet'", "'parquet', on_error = 'reject', partitions = " + partitions));
     run(sql, totals(source + "_totals", source));
     run(sql, "ALTER SOURCE %s SET (skip_files = '1.parquet')".formatted(source));
 
@@ -426,6 +434,18 @@ class RewrittenFilesTest {
     write(folder.resolve("2.parquet"), rows.formatted(2 * ids, 6 * ids), "");
     rebuild(source);
     assertBothCount(source, 3 * ids);
+  }
+
+  @Test
+  void aFolderMayHaveAnUmlautOnNodesWithoutALocale() throws Exception {
+    Path folder = dir.resolve("cities");
+    run(
+        sql,
+        "COPY (SELECT 1 AS id) TO 'file://%s/city=München/' (FORMAT parquet)".formatted(folder));
+    run(sql, source("cities", "id bigint, city text", folder));
+    run(sql, "CREATE MATERIALIZED VIEW named AS SELECT DISTINCT city FROM cities");
+
+    assertThat(run(sql, "TABLE named")).isEqualTo("München");
   }
 
   /** Makes a source of two files, and its view. */
