@@ -5,6 +5,7 @@ import static io.tidemark.upgrade.Release.V0_4;
 import static io.tidemark.upgrade.Release.V0_6;
 
 import io.tidemark.coordinator.builds.Coverage;
+import io.tidemark.dataflow.compiler.KeyProof;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.catalog.Catalog;
@@ -33,6 +34,12 @@ final class LaterDefects {
           0,
           null);
 
+  private static final Defect SHARED_KEY =
+      new Defect(
+          "an earlier release took a key that two of its rows share if they differ only as 1.0 and 1.00 do, and its topic then lacks one",
+          0,
+          null);
+
   private final Catalog catalog;
   private final CommittedEpoch latest;
   private final Provenance provenance;
@@ -52,10 +59,19 @@ final class LaterDefects {
   List<Defect> of(Relation relation) {
     // Release 0.6.0 has marked what the earlier ones left, and users may have accepted that since.
     Stream<Defect> all = past.last() == V0_6 ? Stream.empty() : beforeSixthRelease(relation);
-    return Stream.of(all, inSkippedFiles(relation), plans.inNamesOf(relation).stream())
+    return Stream.of(all, inSinksKey(relation), inSkippedFiles(relation), plans.inNamesOf(relation).stream())
         .flatMap(some -> some)
         .distinct()
         .toList();
+  }
+
+  private Stream<Defect> inSinksKey(Relation relation) {
+    return relation instanceof Relation.View view
+            && view.isSink()
+            && Sink.of(view).keyColumns().stream().anyMatch(key -> key.type().hasSeveralForms())
+            && !KeyProof.isUnique(view.plan(), Sink.of(view).key(), graphs)
+        ? Stream.of(SHARED_KEY)
+        : Stream.empty();
   }
 
   /** Only a view that accepted losses went without files. A sink's start says nothing of that. */

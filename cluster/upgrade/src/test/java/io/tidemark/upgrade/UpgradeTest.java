@@ -8,11 +8,13 @@ import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +117,33 @@ class UpgradeTest {
     assertThat(OldCluster.spoiledIn(catalog.publishing(catalog.builds().getFirst())))
         .contains("older")
         .doesNotContain("newer");
+  }
+
+  @Test
+  void aSinkIsMarkedIfTwoRowsCanShareItsKey() {
+    String sink =
+        "CREATE SINK %s FROM priced WITH ($TOPIC, format = 'json', envelope = 'upsert', key = 'p, label')";
+    RestorePoint point =
+        cluster
+            .under(6)
+            .run("CREATE TABLE offers (p numeric)")
+            .run(
+                "CREATE MATERIALIZED VIEW priced AS SELECT DISTINCT p, p::text AS label FROM offers")
+            .run(sink.formatted("sound"))
+            .run(sink.formatted("shared"))
+            .backup();
+    Relation.View shared = (Relation.View) point.catalog().find("shared").orElseThrow();
+    Catalog catalog =
+        point
+            .catalog()
+            .updating(shared.withOptions(Sink.of(shared).changed(Map.of("key", "p")).options()));
+
+    assertThat(
+            Upgrade.laterDefects(
+                List.of(catalog),
+                List.of(point.epoch()),
+                new Past(Release.V0_6, Release.V0_6, false)))
+        .containsOnlyKeys(shared.id());
   }
 
   @Test

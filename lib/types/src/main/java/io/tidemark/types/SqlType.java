@@ -1,5 +1,7 @@
 package io.tidemark.types;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,16 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
    */
   public boolean isPadded() {
     return scale != ANY && kind == Kind.VARCHAR;
+  }
+
+  /** Returns whether values can be equal and yet be told apart, as 1.0 and 1.00 can. */
+  public boolean hasSeveralForms() {
+    return switch (kind()) {
+      case NUMERIC -> scale() == ANY;
+      case REAL, DOUBLE, INTERVAL, JSONB -> true;
+      case ARRAY -> requireNonNull(element()).hasSeveralForms();
+      default -> false;
+    };
   }
 
   public SqlType withPrecision(int declared) {

@@ -13,6 +13,7 @@ import io.tidemark.types.Widenings;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * ROLLUP, and follows their values as formulas. The columns must identify a row within each part,
  * and tell any two parts apart. What it does not know proves nothing.
  */
-final class KeyProof {
+public final class KeyProof {
   private static final int MAX_PARTS = 256;
   private static final int MAX_OPERATORS = 2000;
   private static final int MAX_TERMS = 200;
@@ -43,6 +44,18 @@ final class KeyProof {
           SqlType.Kind.BIGINT,
           SqlType.Kind.TEXT,
           SqlType.Kind.VARCHAR);
+
+  private static final Set<String> BLIND_TO_FORM =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "is null", "is not null", "coalesce");
+  private static final Set<String> ARITHMETIC =
+      Set.of("+", "-", "*", "abs", "floor", "ceil", "round");
+
+  /** How alike a formula's values are in two rows. */
+  private enum Likeness {
+    NONE,
+    EQUAL,
+    IDENTICAL
+  }
 
   /**
    * Some of the rows. In its formulas, a column reference stands for an unknown value.
@@ -74,7 +87,7 @@ final class KeyProof {
     this.graphs = graphs;
   }
 
-  static boolean isUnique(Rel plan, List<Integer> columns, ViewGraphs graphs) {
+  public static boolean isUnique(Rel plan, List<Integer> columns, ViewGraphs graphs) {
     return isUnique(new KeyProof(graphs).parts(plan), columns);
   }
 
@@ -86,11 +99,36 @@ final class KeyProof {
                     && part.key.stream().allMatch(each -> follows(each, part.at(columns))));
   }
 
+  /** Returns whether rows that are equal in some formulas are equal in another. */
   private static boolean follows(Expr value, Collection<Expr> known) {
-    return known.contains(value)
-        || (!(value instanceof Expr.ColumnRef)
-            && !isVolatile(value)
-            && value.children().stream().allMatch(child -> follows(child, known)));
+    return likeness(value, known) != Likeness.NONE;
+  }
+
+  /** A function may tell equal values apart, as a cast to text does with 1.0 and 1.00. */
+  private static Likeness likeness(Expr value, Collection<Expr> known) {
+    Likeness least =
+        value instanceof Expr.ColumnRef || isVolatile(value)
+            ? Likeness.NONE
+            : value.children().stream()
+                .map(child -> likeness(child, known))
+                .min(Comparator.naturalOrder())
+                .orElse(Likeness.IDENTICAL);
+    if (least == Likeness.IDENTICAL) {
+      return least;
+    } else if (known.contains(value) || (least == Likeness.EQUAL && keepsEquality(value))) {
+      return value.type().hasSeveralForms() ? Likeness.EQUAL : Likeness.IDENTICAL;
+    }
+    return Likeness.NONE;
+  }
+
+  /** Sums with intervals are not among these, since a month is not always thirty days. */
+  private static boolean keepsEquality(Expr value) {
+    return value instanceof Expr.Case
+        || (value instanceof Expr.Call(String function, List<Expr> operands, _)
+            && (BLIND_TO_FORM.contains(function)
+                || (ARITHMETIC.contains(function)
+                    && operands.stream()
+                        .allMatch(each -> each.type().kind() == SqlType.Kind.NUMERIC))));
   }
 
   private static boolean areApart(List<Part> parts, List<Integer> columns) {
@@ -161,8 +199,11 @@ final class KeyProof {
         return parts;
       }
     }
+    List<Integer> notNull = relation instanceof Relation.Table table ? table.notNull() : List.of();
+    // A view's scan lacks the columns that were added after it.
     return List.of(
-        unknown(scan, key, relation instanceof Relation.Table table ? table.notNull() : List.of()));
+        unknown(
+            scan, key, notNull.stream().filter(column -> column < scan.types().size()).toList()));
   }
 
   private static Stream<Part> filtered(Part part, Expr condition) {

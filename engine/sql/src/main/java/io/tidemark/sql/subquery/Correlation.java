@@ -1,7 +1,5 @@
 package io.tidemark.sql.subquery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
@@ -25,7 +23,7 @@ record Correlation(LogicalNode outer, LogicalNode subquery) {
     Map<ColumnRef, Expr> readBack = new LinkedHashMap<>();
     for (ColumnRef column : LogicalNodes.correlations(subquery)) {
       if (outerColumns.contains(column)
-          && hasSeveralForms(column.type())
+          && column.type().hasSeveralForms()
           && LogicalNodes.allExpressions(subquery).anyMatch(expr -> observes(expr, column))) {
         ColumnRef text = ids.next(SqlType.TEXT);
         spelled.put(text, new Expr.Cast(column, SqlType.TEXT));
@@ -35,15 +33,6 @@ record Correlation(LogicalNode outer, LogicalNode subquery) {
     return new Correlation(
         LogicalNodes.extend(outer, spelled),
         LogicalNodes.mapExpressions(subquery, expr -> Exprs.substitute(expr, readBack)));
-  }
-
-  private static boolean hasSeveralForms(SqlType type) {
-    return switch (type.kind()) {
-      case NUMERIC -> type.scale() == SqlType.ANY;
-      case REAL, DOUBLE, INTERVAL, JSONB -> true;
-      case ARRAY -> hasSeveralForms(requireNonNull(type.element()));
-      default -> false;
-    };
   }
 
   private static boolean observes(Expr expr, ColumnRef column) {
