@@ -23,6 +23,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.sinks.SinkChecks;
+import io.tidemark.coordinator.sinks.SinkHandovers;
 import io.tidemark.coordinator.sinks.SinkSupervisor;
 import io.tidemark.coordinator.sources.ArchiveSupervisor;
 import io.tidemark.coordinator.sources.ListAmendments;
@@ -194,7 +195,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);
     sinkChecks =
-        new SinkChecks(clock, state, connectors, backups, this::submitChecked, this::append);
+        new SinkChecks(clock, state, connectors, backups, sinks, this::submitChecked, this::append);
     schemaReviews = new SchemaReviews(connectors, proposer, migration);
     listAmendments = new ListAmendments(connectors, watch, proposer, migration);
     proposer.completeWith(
@@ -423,6 +424,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     meter.observe();
     pacing.failures().committed(history.newestCatalog(), clock.nanos());
     rollbacks.committed(driver().orElseThrow().overdueNanos());
+  }
+
+  @Override
+  public SinkHandovers sinkHandovers() {
+    return sinks.handovers();
   }
 
   @Override

@@ -24,6 +24,14 @@ public record SinkPosition(
   /** Release 0.4.0 wrote the version of a placement where the generation now stands. */
   private static final String FORMAT_WITHOUT_GENERATION = "1";
 
+  /** Returns one that is reached under an order. */
+  public static SinkPosition of(
+      long history, ToWorker.Ship order, long epoch, byte[] key, long copies) {
+    Stamp stamp = new Stamp(order.served().generation(), epoch);
+    return new SinkPosition(
+        history, order.lastingId(), new HistoryPoint(stamp, order.generationId()), key, copies);
+  }
+
   public static SinkPosition parse(String text) {
     String[] words = text.split(" ", -1);
     boolean isOld = words.length == 6 && words[0].equals(FORMAT_WITHOUT_GENERATION);

@@ -166,6 +166,8 @@ public sealed interface ToCoordinator {
    *
    * @param sink the id of its first version
    * @param owedBytes at least so much of the backlog is certain to be sent, and not taken back
+   * @param singleBytes at least so much of that is single epochs' changes, and no span's sums
+   * @param hasClaimed whether its position at the target is of this cluster's history
    * @param stops whether the error would only come again
    * @param resumes those that the sink had when it was last tried
    */
@@ -175,6 +177,8 @@ public sealed interface ToCoordinator {
       long sentEpoch,
       long backlogBytes,
       long owedBytes,
+      long singleBytes,
+      boolean hasClaimed,
       @Nullable String error,
       boolean stops,
       long resumes,

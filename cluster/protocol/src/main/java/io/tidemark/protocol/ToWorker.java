@@ -171,9 +171,14 @@ public sealed interface ToWorker {
    * A worker's slices of one sink.
    *
    * @param confirmed by slice, the number of the {@link ToCoordinator.SliceOpening} that may send
+   * @param isClaimed false while a cluster that this one was restored from may still write a slice
    */
   record Shipment(
-      Sink sink, SinkProgress progress, List<Integer> slices, SortedMap<Integer, Long> confirmed) {}
+      Sink sink,
+      SinkProgress progress,
+      List<Integer> slices,
+      SortedMap<Integer, Long> confirmed,
+      boolean isClaimed) {}
 
   /**
    * The latest commit, and what must stay readable.

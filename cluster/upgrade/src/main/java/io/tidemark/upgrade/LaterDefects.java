@@ -59,7 +59,8 @@ final class LaterDefects {
   List<Defect> of(Relation relation) {
     // Release 0.6.0 has marked what the earlier ones left, and users may have accepted that since.
     Stream<Defect> all = past.last() == V0_6 ? Stream.empty() : beforeSixthRelease(relation);
-    return Stream.of(all, inSinksKey(relation), inSkippedFiles(relation), plans.inNamesOf(relation).stream())
+    return Stream.of(
+            all, inSinksKey(relation), inSkippedFiles(relation), plans.inNamesOf(relation).stream())
         .flatMap(some -> some)
         .distinct()
         .toList();

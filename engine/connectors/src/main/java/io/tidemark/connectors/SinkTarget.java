@@ -19,6 +19,9 @@ public interface SinkTarget {
    */
   CompletableFuture<SequencedMap<String, String>> positions(List<String> slices);
 
+  /** Checks that the target exists and can keep positions, and looks at what it has. */
+  CompletableFuture<TargetSurvey> survey();
+
   /** Returns why the last changes at the target may not be those of a sink's slices, if so. */
   CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices);
 

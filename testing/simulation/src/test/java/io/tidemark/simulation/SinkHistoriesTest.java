@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.SinkPosition;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SinkHistoriesTest {
   private static final String CREATE =
       "CREATE SINK out FROM stock WITH (connector = 'simulated', topic = 'out', envelope = 'upsert', key = 'id', parallelism = 1)";
+  private static final String SUCCEED = CREATE.replace(")", ", shared_topic = true)");
 
   private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3));
   private final SinkTopics topics = nodes.cluster.topics;
@@ -54,7 +57,7 @@ class SinkHistoriesTest {
   void aSinkThatLostCommitsBringBackStopsIfItsSuccessorHasWrittenToItsTopic() {
     List<SimulatedDisk.Image> old = nodes.copyDisks();
     run("DROP SINK out");
-    run(CREATE);
+    run(SUCCEED);
     run("INSERT INTO stock VALUES (2)");
 
     nodes.startOn(old);
@@ -62,7 +65,7 @@ class SinkHistoriesTest {
     assertThat(status()).startsWith("stopped its topic is ahead");
 
     run("DROP SINK out");
-    run(CREATE);
+    run(SUCCEED);
     nodes.simulation.runFor(Duration.ofSeconds(2));
     assertThat(status()).isEqualTo("running null");
   }
@@ -155,6 +158,7 @@ class SinkHistoriesTest {
     topics.gate = gate;
     run("ALTER SINK out RESUME");
     nodes.simulation.network().dropIf(sent -> sent.message() instanceof ToWorker.Ship);
+    run("ALTER SINK out PAUSE");
     var _ = nodes.outcome(nodes.session(0).define("DROP SINK out"));
 
     gate.complete(true);
@@ -174,6 +178,7 @@ class SinkHistoriesTest {
     run("ALTER SINK out RESUME");
 
     topics.away = isAway;
+    run("ALTER SINK out PAUSE");
     run("DROP SINK out");
     nodes.simulation.runFor(Duration.ofSeconds(7));
     topics.away = false;
@@ -193,7 +198,7 @@ class SinkHistoriesTest {
   void aRestoredSinkIsNotResumedIfItsSuccessorHasWrittenToItsTopic() {
     RestorePoint backup = backup();
     run("DROP SINK out");
-    run(CREATE);
+    run(SUCCEED);
     run("INSERT INTO stock VALUES (2)");
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
 
@@ -207,8 +212,8 @@ class SinkHistoriesTest {
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
 
     run("ALTER SINK out RENAME TO \"Out\"");
-    String remedy = "ALTER SINK \"Out\" SET (shared_topic = true)";
-    String resume = "ALTER SINK \"Out\" RESUME";
+    String remedy = "ALTER SINK public.\"Out\" SET (shared_topic = true)";
+    String resume = "ALTER SINK public.\"Out\" RESUME";
     assertThatThrownBy(() -> run(resume)).hasMessageContaining(remedy + "; " + resume);
     run(remedy);
     run(resume);
@@ -222,7 +227,7 @@ class SinkHistoriesTest {
     RestorePoint first = backup();
     if (hasSuccessor) {
       run("DROP SINK out");
-      run(CREATE);
+      run(SUCCEED);
       run("INSERT INTO stock VALUES (2)");
     }
     RestoreTest.restore(nodes.simulation, first, 0, 1, 2);
@@ -242,7 +247,7 @@ class SinkHistoriesTest {
     String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT * FROM stock WHERE id > -";
     run("DROP SINK out");
     run(view + 1);
-    run(CREATE.replace("stock", "v"));
+    run(CREATE.replace("stock", "v").replace(")", ", snapshot = false)"));
     RestorePoint backup = backup();
     run("INSERT INTO stock VALUES (2)");
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
@@ -286,6 +291,47 @@ class SinkHistoriesTest {
                         session.commit(epoch, 1, ddl, List.of(), new CompletableFuture<>()))))
         .rootCause()
         .hasMessageContaining("topic is ahead");
+  }
+
+  @Test
+  void aResumedCopyClaimsEverySliceBeforeItSends() {
+    run(CREATE.replace("out", "wide").replace("parallelism = 1", "parallelism = 4"));
+    RestorePoint backup = backup();
+    SinkProgress original = backup.epoch().sinks().getLast();
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+    run("INSERT INTO stock SELECT generate_series(2, 40)");
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    topics.thaw = thaw;
+
+    run("ALTER SINK wide RESUME");
+    nodes.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(topics.rowsAt("wide", Long.MAX_VALUE)).containsExactly("1");
+    thaw.complete(true);
+    nodes.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(topics.rowsAt("wide", Long.MAX_VALUE)).hasSize(40);
+    assertThat(topics.positionsAt("wide").values())
+        .hasSize(4)
+        .allMatch(text -> SinkPosition.parse(text).conflictWith(original.identity()).isPresent());
+  }
+
+  @Test
+  void aDroppedNeighbourInARestoredCopyIsNoSuccessor() {
+    run("CREATE TABLE more (id BIGINT PRIMARY KEY)");
+    run("ALTER SINK out SET (shared_topic = true)");
+    run(SUCCEED.replace("out FROM stock", "beside FROM more"));
+    RestoreTest.restore(nodes.simulation, backup(), 0, 1, 2);
+    run("ALTER SINK out RESUME");
+    run("ALTER SINK beside RESUME");
+    run("INSERT INTO more VALUES (100)");
+    run("DROP SINK beside");
+    RestoreTest.restore(nodes.simulation, backup(), 0, 1, 2);
+
+    run("ALTER SINK out RESUME");
+    run("INSERT INTO stock VALUES (9)");
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1", "100", "9");
   }
 
   private RestorePoint backup() {

@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
+import io.tidemark.connectors.TargetSurvey;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +40,7 @@ final class SinkTopics {
   private final Map<String, String> topicOfSlice = new HashMap<>();
   private final Map<String, String> lastWriters = new HashMap<>();
   private final Map<String, Object> writers = new HashMap<>();
+  private final Set<String> opened = new HashSet<>();
 
   /** Whether calls can take seconds, and fail before or after they have had their effect. */
   boolean flaky;
@@ -111,7 +114,17 @@ final class SinkTopics {
     return new SinkTarget() {
       @Override
       public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
-        return call(() -> positionsAt(sink));
+        return call(() -> positionsAt(sink.topic()));
+      }
+
+      @Override
+      public CompletableFuture<TargetSurvey> survey() {
+        return call(() ->
+            new TargetSurvey(
+                !of(sink.topic()).isEmpty(),
+                sinksAt(sink, opened),
+                sinksAt(sink, positions.keySet()),
+                null));
       }
 
       @Override
@@ -130,9 +143,16 @@ final class SinkTopics {
     };
   }
 
-  private SequencedMap<String, String> positionsAt(Sink sink) {
+  private Set<String> sinksAt(Sink sink, Set<String> slices) {
+    return slices.stream()
+        .filter(slice -> topicOfSlice.get(slice).equals(sink.topic()))
+        .map(SinkProgress.Identity::sinkOf)
+        .collect(Collectors.toSet());
+  }
+
+  SequencedMap<String, String> positionsAt(String topic) {
     SequencedMap<String, String> found = new LinkedHashMap<>(positions);
-    found.keySet().removeIf(slice -> !topicOfSlice.get(slice).equals(sink.options().get("topic")));
+    found.keySet().removeIf(slice -> !topicOfSlice.get(slice).equals(topic));
     return found;
   }
 
@@ -147,13 +167,18 @@ final class SinkTopics {
 
     @Override
     public CompletableFuture<Optional<String>> open() {
-      return gate.thenCompose(_ -> call(() -> writers.put(slice, this)))
+      return gate.thenCompose(_ -> call(this::takeOver))
           .thenCompose(_ -> call(() -> Optional.ofNullable(positions.get(slice))));
+    }
+
+    private boolean takeOver() {
+      writers.put(slice, this);
+      return opened.add(slice);
     }
 
     @Override
     public Map<String, String> foundPositions() {
-      return positionsAt(sink);
+      return positionsAt(sink.topic());
     }
 
     @Override
@@ -197,7 +222,7 @@ final class SinkTopics {
         changes.forEachRemaining(
             some -> IntStream.range(0, some.size()).forEach(i -> records.add(recordOf(some, i))));
         of(sink.options().get("topic")).addAll(records);
-        lastWriters.put(sink.options().get("topic"), slice);
+        records.forEach(_ -> lastWriters.put(sink.topic(), slice));
         return positions.putLast(slice, position);
       });
     }

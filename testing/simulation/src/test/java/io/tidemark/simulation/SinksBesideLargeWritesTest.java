@@ -96,7 +96,7 @@ class SinksBesideLargeWritesTest {
     }
     var _ = nodes.outcome(CompletableFuture.allOf(writes));
 
-    assertThat(nodes.query("SELECT state FROM tidemark.sinks")).containsExactly("stopped");
+    assertThatItFolds("out", "loads");
   }
 
   @Test
@@ -107,12 +107,24 @@ class SinksBesideLargeWritesTest {
         "CREATE SINK waits FROM ratios WITH (connector = 'simulated', topic = 'waits', envelope = 'upsert', key = 'n')");
     nodes.runAndWait("INSERT INTO loads SELECT 1, n, '' FROM generate_series(1, 3000) n");
     nodes.runAndWait("INSERT INTO loads VALUES (1, 0, '')");
-    String state = "SELECT state FROM tidemark.sinks WHERE name = 'waits'";
-    assertThat(nodes.query(state)).doesNotContain("stopped");
 
     nodes.runAndWait("ALTER SINK waits SET (max_backlog = '10kB')");
 
-    assertThat(nodes.query(state)).containsExactly("stopped");
+    nodes.runAndWait("DELETE FROM loads WHERE n = 0");
+    assertThatItFolds("waits", "ratios");
+  }
+
+  /** Checks that a row which comes and goes now is left out, and that the topic adds up. */
+  private void assertThatItFolds(String sink, String relation) {
+    nodes.simulation.runFor(Duration.ofSeconds(5));
+    nodes.runAndWait("INSERT INTO loads VALUES (99, 7777, '')");
+    nodes.runAndWait("DELETE FROM loads WHERE load = 99");
+    nodes.cluster.topics.away = false;
+    nodes.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(nodes.cluster.topics.of(sink)).noneMatch(change -> change.key().contains("7777"));
+    assertThat(nodes.cluster.topics.rowsAt(sink, Long.MAX_VALUE))
+        .isEqualTo(nodes.query("TABLE " + relation));
   }
 
   private void readFor(int millis) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What sinks send, and when they wait, stop or are refused. */
@@ -160,17 +161,43 @@ class SinksTest {
     assertThat(topics.of("out")).hasSize(300_000);
   }
 
-  @Test
-  void pastItsBacklogASinkStopsForGoodAndWritesGoOn() {
-    sink("stock", UPSERT + ", max_backlog = '1kB'");
-    topics.away = true;
-    run("INSERT INTO stock SELECT n, n FROM generate_series(3, 1000) AS n");
-    topics.away = false;
-    run("DELETE FROM stock WHERE id = 1");
+  @ParameterizedTest
+  @CsvSource({
+    "numeric, price || ' EUR', false",
+    "numeric, (price * 2)::text, false",
+    "numeric, scale(price), false",
+    "numeric, price * 2 > 10, true",
+    "'numeric(9, 2)', (price * 2)::text, true",
+    "float8, price::text, false",
+    "interval, extract(day FROM price), false",
+    "jsonb, price ->> 0, false",
+    "int, price || ' EUR', true"
+  })
+  void aKeyDoesNotSettleAColumnThatTellsItsEqualValuesApart(
+      String type, String label, boolean isUnique) {
+    run("CREATE TABLE offers (id INT PRIMARY KEY, price %s)".formatted(type));
+    run(
+        "CREATE MATERIALIZED VIEW v AS SELECT price, %s AS label, count(*) FROM offers GROUP BY 1, 2"
+            .formatted(label));
+    String options = "envelope = 'upsert', key = 'price'";
 
-    assertThat(status("state, error")).startsWith("stopped its backlog has passed max_backlog");
-    assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("new snapshot");
-    assertThat(changes()).isEmpty();
+    if (isUnique) {
+      sink("v", options);
+      assertThat(status("state")).isEqualTo("running");
+    } else {
+      assertThatThrownBy(() -> sink("v", options)).hasMessageContaining("not known to be unique");
+    }
+  }
+
+  @Test
+  void aKeyIsProvenOverAViewThatIsOlderThanAColumn() {
+    run(
+        "CREATE MATERIALIZED VIEW v AS SELECT 'a' AS tag, id FROM stock UNION ALL SELECT 'b', id FROM stock");
+    run("ALTER TABLE stock ADD COLUMN more INT NOT NULL DEFAULT 0");
+
+    sink("v", "envelope = 'upsert', key = 'tag, id'");
+
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).isEqualTo(nodes.query("TABLE v"));
   }
 
   @Test

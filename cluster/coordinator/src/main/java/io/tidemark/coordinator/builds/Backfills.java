@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -62,6 +63,13 @@ public final class Backfills {
   private final Handovers handovers;
   private final PacedViews paced;
   private final SwitchGuard guard;
+  private final LastCheck sinksAreHandedOver;
+
+  /** Is asked whether a build that is otherwise ready may be published, and may fail it. */
+  public interface LastCheck {
+    boolean passes(
+        Catalog catalog, Build build, CommittedEpoch epoch, BiConsumer<RelationId, String> fail);
+  }
 
   /** One view's way through history. */
   private static final class Course {
@@ -87,8 +95,10 @@ public final class Backfills {
       ClusterState state,
       SourceWatch watch,
       PacedViews paced,
+      LastCheck sinksAreHandedOver,
       Consumer<CommitLogRecord> log) {
     this.paced = paced;
+    this.sinksAreHandedOver = sinksAreHandedOver;
     this.clock = clock;
     this.state = state;
     this.watch = watch;
@@ -283,7 +293,8 @@ public final class Backfills {
               .allMatch(view -> isDelayed(view, epoch) || hasClosed(catalog, view, epoch))
           && handovers.losesNothing(catalog, build, epoch)
           && TableBuilds.areReady(catalog, build, epoch, this::fail)
-          && SinkBuilds.areReady(catalog, build, epoch, this::fail)) {
+          && SinkBuilds.areReady(catalog, build, epoch, this::fail)
+          && sinksAreHandedOver.passes(catalog, build, epoch, this::fail)) {
         finished.addAll(views);
         finished.addAll(TableBuilds.tablesOf(catalog, build));
         if (build.transaction() == null || !build.transaction().writes()) {

@@ -11,6 +11,7 @@ import io.tidemark.coordinator.pacing.Steering;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sinks.SinkHandovers;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -94,6 +95,8 @@ public final class EpochDriver {
 
     void append(CommitLogRecord record);
 
+    SinkHandovers sinkHandovers();
+
     /** Returns the time of day, as far as a majority of the coordinators has come. */
     long agreedWallMillis();
   }
@@ -124,7 +127,9 @@ public final class EpochDriver {
     this.watch = watch;
     this.pacing = pacing;
     this.commits = commits;
-    Backfills builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
+    Backfills builds =
+        new Backfills(
+            clock, state, watch, pacing.paced(), commits.sinkHandovers()::areDone, commits::append);
     planner =
         new EpochPlanner(
             clock,

@@ -32,7 +32,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Holds CREATE and RESUME of a sink or a backup until its target has been asked, and refuses some.
+ * Holds CREATE and RESUME of a sink or a backup until its target has been asked, and DROP until its
+ * sinks have sent what came before. It refuses some.
  */
 public final class SinkChecks {
   /** Well within the time for which a gateway waits for an answer. */
@@ -42,11 +43,17 @@ public final class SinkChecks {
   private final ClusterState state;
   private final Connectors connectors;
   private final BackupSupervisor backups;
+  private final SinkDrops drops;
   private final Consumer<CommitLogRecord.Submitted> accept;
   private final Consumer<CommitLogRecord> log;
   private final Map<List<Long>, Held> held = new LinkedHashMap<>();
 
-  private record Held(CommitLogRecord.Submitted request, long sinceNanos, List<Check> checks) {}
+  private record Held(
+      CommitLogRecord.Submitted request,
+      long sinceNanos,
+      long epoch,
+      List<Check> checks,
+      List<SinkDrops.Doomed> doomed) {}
 
   /** Comes to the reason for a refusal, if there is one. */
   private record Check(CompletableFuture<Optional<String>> answer, Optional<String> ifSilent) {
@@ -60,24 +67,32 @@ public final class SinkChecks {
       ClusterState state,
       Connectors connectors,
       BackupSupervisor backups,
+      SinkSupervisor sinks,
       Consumer<CommitLogRecord.Submitted> accept,
       Consumer<CommitLogRecord> log) {
     this.clock = clock;
     this.state = state;
     this.connectors = connectors;
     this.backups = backups;
+    drops = sinks.drops();
     this.accept = accept;
     this.log = log;
   }
 
   /** Takes any request. One that has nothing to check is accepted at once. */
   public void take(CommitLogRecord.Submitted request) {
-    List<Statement.Ddl> parts =
-        request.command() instanceof Command.Define define ? define.ddl().parts() : List.of();
     held.computeIfAbsent(
-        List.of(request.id().client(), request.id().sequence()),
-        _ -> new Held(request, clock.nanos(), checksOf(parts)));
+        List.of(request.id().client(), request.id().sequence()), _ -> hold(request));
     step();
+  }
+
+  private Held hold(CommitLogRecord.Submitted request) {
+    long epoch = state.history().latest().epoch();
+    if (!(request.command() instanceof Command.Define define)) {
+      return new Held(request, clock.nanos(), epoch, List.of(), List.of());
+    }
+    List<SinkDrops.Doomed> doomed = drops.doomedBy(define.ddl());
+    return new Held(request, clock.nanos(), epoch, checksOf(define.ddl().parts(), doomed), doomed);
   }
 
   /** Passes on the requests that can be decided. */
@@ -85,16 +100,28 @@ public final class SinkChecks {
     for (List<Long> id : List.copyOf(held.keySet())) {
       Held each = held.get(id);
       if (each != null
-          && (each.checks.stream().allMatch(check -> check.answer.isDone())
+          && ((each.checks.stream().allMatch(check -> check.answer.isDone())
+                  && unsent(each).isEmpty())
               || clock.nanos() - each.sinceNanos > PATIENCE_NANOS)) {
         held.remove(id);
         each.checks.stream()
             .flatMap(check -> check.answer.getNow(check.ifSilent).stream())
             .findFirst()
-            .ifPresentOrElse(
-                reason -> refuse(each.request, reason), () -> accept.accept(each.request));
+            .or(() -> unsent(each))
+            .ifPresentOrElse(reason -> refuse(each.request, reason), () -> pass(each));
       }
     }
+  }
+
+  private Optional<String> unsent(Held request) {
+    return request.doomed.stream()
+        .flatMap(sink -> drops.objection(sink, request.epoch).stream())
+        .findFirst();
+  }
+
+  private void pass(Held request) {
+    request.doomed.forEach(sink -> drops.note(sink, request.epoch));
+    accept.accept(request.request);
   }
 
   private void refuse(CommitLogRecord.Submitted request, String reason) {
@@ -106,17 +133,24 @@ public final class SinkChecks {
             new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason)));
   }
 
-  private List<Check> checksOf(List<Statement.Ddl> parts) {
+  private List<Check> checksOf(List<Statement.Ddl> parts, List<SinkDrops.Doomed> doomed) {
     OutputStarts starts = new OutputStarts(state.history().newestCatalog(), parts);
     List<Check> checks = new ArrayList<>();
     for (BackupDefinition backup : starts.backups()) {
       checks.add(new Check(backups.refusalOf(backup, starts.catalog()), Optional.empty()));
     }
     for (Sink sink : starts.newSinks()) {
-      // A sink may be created while its brokers are away.
+      List<String> others =
+          state.history().latest().sinks().stream()
+              .filter(other -> !other.hasLostChanges())
+              .filter(
+                  other -> doomed.stream().noneMatch(each -> each.origin().equals(other.origin())))
+              .map(other -> other.identity().sink())
+              .toList();
+      // A sink may be created while its brokers are away. Its slices then ask before they send.
       checks.add(
           ask(
-              connectors.target(sink).positions(List.of()).thenApply(_ -> Optional.empty()),
+              connectors.target(sink).survey().thenApply(found -> found.objectionTo(sink, others)),
               Optional.empty()));
     }
     for (SinkProgress progress : state.history().latest().sinks()) {

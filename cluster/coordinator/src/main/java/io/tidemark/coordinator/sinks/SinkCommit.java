@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsEpochBefore whether queries read the input as it was one epoch earlier, which need
  *     not have been served itself
  * @param isPublished whether this version of the sink is published in this very epoch
+ * @param takesOver whether it goes on from another sink's last epoch, and so may skip no more
  */
 record SinkCommit(
     long epoch,
@@ -30,7 +31,8 @@ record SinkCommit(
     SinkProgress before,
     boolean isWhole,
     boolean readsEpochBefore,
-    boolean isPublished) {
+    boolean isPublished,
+    boolean takesOver) {
   /**
    * Returns the progress.
    *
@@ -41,7 +43,8 @@ record SinkCommit(
   SinkProgress progress(
       long reportedEpoch, @Nullable Stop stop, long history, List<Dropped> dropped) {
     boolean skips = view.id().equals(before.origin()) && !Sink.of(view).hasSnapshot();
-    long skipped = view.building() && (isWhole || !skips) ? epoch : before.skippedEpoch();
+    long skipped =
+        view.building() && !takesOver && (isWhole || !skips) ? epoch : before.skippedEpoch();
     long sent = Math.max(skipped, reportedEpoch);
     SortedMap<RelationId, Long> unsent = new TreeMap<>(before.unsentBuilds());
     unsent.values().removeIf(published -> published <= sent);

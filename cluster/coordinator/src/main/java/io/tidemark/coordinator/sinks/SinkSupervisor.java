@@ -30,11 +30,9 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -53,20 +51,17 @@ import org.slf4j.LoggerFactory;
 public final class SinkSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(SinkSupervisor.class);
   private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
-  private static final String REMEDY = "; it needs a new snapshot, so drop it and create it again";
+  private static final String REMEDY =
+      "; it needs a new snapshot, so drop it and create it again on an empty topic";
 
   private final Platform platform;
   private final ClusterState state;
-  private final WorkerHeartbeats workers;
   private final long random;
-  private final BacklogRoom room;
-
-  /** By the id of a sink's first version, and then by slice. */
-  private final Map<RelationId, SortedMap<Integer, SliceStatus>> statuses = new HashMap<>();
-
+  private final SliceReports reports = new SliceReports();
+  private final BacklogLimits limits;
+  private final SinkHandovers handovers;
   private final SliceOpenings openings = new SliceOpenings();
   private final EpochDates dates = new EpochDates();
-  private Map<RelationId, List<NodeId>> senders = Map.of();
   private long shippedEpoch;
   private long shippedNanos;
 
@@ -75,15 +70,23 @@ public final class SinkSupervisor {
       Platform platform, ClusterState state, WorkerHeartbeats workers, long random) {
     this.platform = platform;
     this.state = state;
-    this.workers = workers;
     this.random = random;
-    room = new BacklogRoom(platform.clock(), workers);
+    limits = new BacklogLimits(platform.clock(), workers, reports);
+    handovers = new SinkHandovers(state, reports);
+  }
+
+  public SinkHandovers handovers() {
+    return handovers;
+  }
+
+  SinkDrops drops() {
+    return new SinkDrops(state, reports, limits);
   }
 
   /** Has each slice sent up to a served epoch, by the leader of its shard. */
   public void ship(CommittedEpoch served, Catalog catalog) {
     Placement placement = state.placement();
-    if ((served.sinks().isEmpty() && senders.isEmpty()) || placement.version() == 0) {
+    if ((served.sinks().isEmpty() && reports.senders().isEmpty()) || placement.version() == 0) {
       return;
     }
     long nanos = platform.clock().nanos();
@@ -97,8 +100,11 @@ public final class SinkSupervisor {
         served.sinks().stream().mapToLong(SinkProgress::sentEpoch).min().orElse(served.epoch()));
     int shards = placement.shards().size();
     SortedMap<NodeId, List<ToWorker.Shipment>> orders = new TreeMap<>();
-    senders.values().forEach(nodes -> nodes.forEach(node -> orders.put(node, new ArrayList<>())));
-    senders = new HashMap<>();
+    reports
+        .senders()
+        .values()
+        .forEach(nodes -> nodes.forEach(node -> orders.put(node, new ArrayList<>())));
+    Map<RelationId, List<NodeId>> senders = new HashMap<>();
     for (SinkProgress progress : served.sinks()) {
       Relation.View view = (Relation.View) catalog.get(progress.version());
       if (view.building() || progress.hasLostChanges()) {
@@ -121,9 +127,10 @@ public final class SinkSupervisor {
                           sink,
                           progress,
                           slices,
-                          openings.confirmed(progress.origin(), served.epoch()))));
+                          openings.confirmed(progress.origin(), served.epoch()),
+                          reports.isClaimed(progress))));
     }
-    statuses.keySet().retainAll(senders.keySet());
+    reports.sendBy(senders);
     openings.retain(senders.keySet());
     long generationId = placement.lineage().idOf(served.stamp().generation());
     List<String> all = served.sinks().stream().map(each -> each.identity().sink()).toList();
@@ -145,14 +152,7 @@ public final class SinkSupervisor {
 
   /** Takes a report, unless it comes from a worker that has been deposed. */
   public void accept(NodeId worker, SliceStatus status) {
-    List<NodeId> nodes = senders.get(status.sink());
-    if (nodes != null && nodes.get(status.slice()).equals(worker)) {
-      SliceStatus before =
-          statuses.computeIfAbsent(status.sink(), _ -> new TreeMap<>()).put(status.slice(), status);
-      if (before != null) {
-        room.note(before, status);
-      }
-    }
+    reports.accept(worker, status).ifPresent(before -> limits.note(before, status));
   }
 
   /**
@@ -172,10 +172,13 @@ public final class SinkSupervisor {
     Map<RelationId, Long> priorEpochs = TableLock.priorEpochsIn(epoch.errors());
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
     Map<String, List<Dropped>> dropped = droppedIn(epoch.epoch(), before.values(), history);
-    room.review(
-        last.sinks().stream()
-            .filter(progress -> hasGrowingBacklog(progress, history.catalogOf(last)))
-            .collect(Collectors.toMap(SinkProgress::origin, this::backlogBytes)));
+    limits.review(last.sinks(), history.catalogOf(last));
+    handovers.cut(before, catalog, last.epoch());
+    List<SinkProgress> heirs =
+        before.entrySet().stream()
+            .filter(each -> catalog.get(each.getKey()).building())
+            .map(Map.Entry::getValue)
+            .toList();
     List<SinkProgress> after = new ArrayList<>();
     before.forEach((id, progress) -> {
       Relation.View view = (Relation.View) catalog.get(id);
@@ -185,9 +188,13 @@ public final class SinkSupervisor {
       if (stop != null && stop.epoch() == epoch.epoch()) {
         LOG.error("Sink {} has stopped: {}", view.name(), stop.reason());
       }
-      statusesOf(progress).forEach(status -> openings.proposing(epoch.epoch(), status));
+      reports.of(progress).forEach(status -> openings.proposing(epoch.epoch(), status));
+      boolean isHeld =
+          limits.folds(progress)
+              || heirs.stream().anyMatch(heir -> SinkHandovers.follows(heir, progress));
       boolean readsEpochBefore =
-          view.reads().stream()
+          !isHeld
+              && view.reads().stream()
                   .allMatch(input -> priorEpochs.getOrDefault(input, -1L) == last.epoch())
               && last.storedStates(history.catalogOf(last)).isLive(id);
       after.add(
@@ -196,14 +203,18 @@ public final class SinkSupervisor {
                   view,
                   progress,
                   isServed
+                      && !isHeld
                       && (view.building()
                               ? Skew.excusingPauses(epoch, catalog).storedStates(catalog)
                               : states)
                           .isLive(id),
                   readsEpochBefore,
-                  isPublished)
+                  isPublished,
+                  view.building()
+                      && before.values().stream()
+                          .anyMatch(old -> SinkHandovers.follows(progress, old)))
               .progress(
-                  sentEpoch(progress),
+                  reports.sentEpoch(progress),
                   stop,
                   random,
                   dropped.getOrDefault(Sink.of(view).identitySuffix(), List.of())));
@@ -281,7 +292,8 @@ public final class SinkSupervisor {
     } else if (stop != null && stop.resumes() == sink.resumes()) {
       return stop;
     }
-    return statusesOf(progress)
+    return reports
+        .of(progress)
         .filter(status -> status.stops() && status.resumes() == sink.resumes())
         .map(status -> new Stop(epoch, requireNonNull(status.error()), sink.resumes(), false))
         .findFirst()
@@ -292,13 +304,10 @@ public final class SinkSupervisor {
     Sink sink = Sink.of(view);
     if (catalog.hasMissedRows(view.id())) {
       return "it has missed changes: " + catalog.suspended().get(view.id());
-    } else if (statusesOf(progress).mapToLong(SliceStatus::owedBytes).sum()
-        > sink.maxBacklogBytes()) {
-      return "its backlog has passed max_backlog, which is %d bytes"
-          .formatted(sink.maxBacklogBytes());
     }
     Optional<HistoryPoint> abandoned =
-        statusesOf(progress)
+        reports
+            .of(progress)
             .flatMap(status -> Stream.ofNullable(status.opening()))
             .flatMap(opening -> opening.sent().stream())
             .filter(sent -> !sent.leadsTo(state.placement(), state.history().latest().epoch()))
@@ -307,17 +316,7 @@ public final class SinkSupervisor {
       return "its topic is ahead: it has changes of an epoch %d that this cluster has lost"
           .formatted(abandoned.get().stamp().epoch());
     }
-    return room.mustGiveWay(progress.origin()) ? "its backlog was about to fill a disk" : null;
-  }
-
-  /** A snapshot that is being sent grows no more. */
-  private boolean hasGrowingBacklog(SinkProgress progress, Catalog catalog) {
-    return !progress.hasLostChanges()
-        && backlogBytes(progress) > 0
-        && (Sink.of(catalog.get(progress.version())).isPaused()
-            || progress.stop() != null
-            || errorOf(progress).isPresent()
-            || backlogBytes(progress) > workers.worstStrain().freeDiskBytes());
+    return limits.whyDelete(sink, progress).orElse(null);
   }
 
   /** Describes the published sinks. */
@@ -333,7 +332,7 @@ public final class SinkSupervisor {
   private SinkReport report(SinkProgress progress, Catalog catalog, CommittedEpoch latest) {
     Sink sink = Sink.of(catalog.get(progress.version()));
     Optional<RelationStatus> input = latest.storedStates(catalog).of(progress.version());
-    String error = errorOf(progress).orElse(null);
+    String error = reports.errorOf(progress).orElse(null);
     String word = error == null ? "running" : "unreachable";
     Stop stop = progress.stop();
     if (stop != null) {
@@ -349,38 +348,16 @@ public final class SinkSupervisor {
               ? "its input is " + input.get().label()
               : Defect.refusalOf(view).getMessage();
     }
-    long sent = sentEpoch(progress);
+    if (error == null && limits.folds(progress)) {
+      error = "its backlog is too large, so its further changes are added up to one for each key";
+    }
+    long sent = reports.sentEpoch(progress);
     return new SinkReport(
         sink.name(),
         word,
         sent,
-        backlogBytes(progress),
+        reports.backlogBytes(progress),
         error == null ? null : WayOn.shown(error, catalog.get(progress.version())),
         dates.ageMicros(sent, latest));
-  }
-
-  private long sentEpoch(SinkProgress progress) {
-    LongSummaryStatistics sent =
-        statusesOf(progress).mapToLong(SliceStatus::sentEpoch).summaryStatistics();
-    List<NodeId> slices = senders.get(progress.origin());
-    return slices == null || sent.getCount() < slices.size()
-        ? progress.sentEpoch()
-        : Math.max(progress.sentEpoch(), sent.getMin());
-  }
-
-  private long backlogBytes(SinkProgress progress) {
-    return statusesOf(progress).mapToLong(SliceStatus::backlogBytes).sum();
-  }
-
-  /** Returns an error that may pass. */
-  private Optional<String> errorOf(SinkProgress progress) {
-    return statusesOf(progress)
-        .filter(status -> !status.stops())
-        .flatMap(status -> Stream.ofNullable(status.error()))
-        .findFirst();
-  }
-
-  private Stream<SliceStatus> statusesOf(SinkProgress progress) {
-    return statuses.getOrDefault(progress.origin(), Collections.emptySortedMap()).values().stream();
   }
 }

@@ -108,7 +108,8 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             new Cuts(Cuts.Image.EMPTY),
             new Steering(),
             new PartitionAssigner(clock),
-            new Backfills(clock, state, watch, new PacedViews(), state::apply),
+            new Backfills(
+                clock, state, watch, new PacedViews(), (_, _, _, _) -> true, state::apply),
             state::apply)
         .plan(new Stamp(0, before.epoch() + 2), Assignment.of(state.placement()), 0)
         .plan()

@@ -65,7 +65,7 @@ class SinkCommitTest {
 
   private void commit(long epoch, boolean isWhole, boolean readsEpochBefore) {
     progress =
-        new SinkCommit(epoch, SINK, progress, isWhole, readsEpochBefore, false)
+        new SinkCommit(epoch, SINK, progress, isWhole, readsEpochBefore, false, false)
             .progress(0, null, 1, List.of());
   }
 }

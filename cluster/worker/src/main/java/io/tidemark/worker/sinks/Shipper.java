@@ -1,10 +1,12 @@
 package io.tidemark.worker.sinks;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
+import io.tidemark.connectors.TargetSurvey;
 import io.tidemark.dataflow.sink.OutboxFormat;
 import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.plan.catalog.Sink;
@@ -22,6 +24,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,9 +86,10 @@ final class Shipper {
       Sink sink,
       SinkProgress progress,
       @Nullable Long confirmedOpening,
+      boolean isClaimed,
       long memoryBytes) {
     boolean maySend() {
-      return !sink.isPaused() && progress.stop() == null;
+      return !sink.isPaused() && progress.stop() == null && isClaimed;
     }
 
     /**
@@ -148,7 +152,7 @@ final class Shipper {
       LOG.error("Slice {} of {} cannot be read", slice, now.sink, e);
       // A replica may be closed or replaced under its reader.
       fail(now, new SinkFailure(SinkFailure.Kind.PASSING, "its changes cannot be read: " + e));
-      report(now, now.progress.sentEpoch(), 0, 0);
+      report(now, now.progress.sentEpoch(), 0, new SliceBacklog.Owed(0, 0));
     }
   }
 
@@ -172,11 +176,13 @@ final class Shipper {
         after -> new OutboxReader(now.sink, progress.origin(), state, after, finalEpoch);
     OutboxReader outbox = readers.apply(sentKey);
     long storedBytes = backlog.storedBytes(header);
-    long owedBytes = storedBytes;
-    if (finalEpoch < now.ship.served().epoch()) {
-      // Counting reads the changes once more, so only a slice that is over its share does it.
-      long shareBytes = now.sink.maxBacklogBytes() / now.sink.slices(now.ship.shardCount());
-      owedBytes = storedBytes > shareBytes ? backlog.finalBytes(sentKey, readers) : 0;
+    // Counting reads the changes once more, so only a slice that is over its share does it.
+    SliceBacklog.Owed owed =
+        storedBytes > now.sink.maxBacklogBytes() / now.sink.slices(now.ship.shardCount())
+            ? backlog.countFinal(sentKey, readers)
+            : new SliceBacklog.Owed(0, 0);
+    if (finalEpoch >= now.ship.served().epoch()) {
+      owed = new SliceBacklog.Owed(storedBytes, owed.singleBytes());
     }
     List<String> unfenced =
         progress.dropped().stream()
@@ -185,10 +191,7 @@ final class Shipper {
             .toList();
     // The leader forgets them once all slices have reported a later epoch.
     report(
-        now,
-        unfenced.isEmpty() ? outbox.finishedEpoch() : progress.sentEpoch(),
-        storedBytes,
-        owedBytes);
+        now, unfenced.isEmpty() ? outbox.finishedEpoch() : progress.sentEpoch(), storedBytes, owed);
     if (unconfirmed != null) {
       // A cluster at rest would take seconds to commit the epoch that confirms it.
       platform
@@ -210,6 +213,8 @@ final class Shipper {
       }
     } else if (!unfenced.isEmpty()) {
       await(now, writer.fence(unfenced), _ -> fencedEpoch = now.ship.served().epoch());
+    } else if (mustClaim(now)) {
+      claim(now, writer);
     } else if (now.maySend()) {
       send(
           now,
@@ -239,12 +244,18 @@ final class Shipper {
   /** Opens a writer, given the last key that is known to have been sent. */
   private void open(Order now, byte[] sentKey) {
     writersBytes = now.memoryBytes / 2;
+    SinkTarget target = connectors.target(now.sink);
     SinkTarget.SliceWriter opened =
-        connectors.target(now.sink).writer(now.progress.identity().sliceName(slice), writersBytes);
+        target.writer(now.progress.identity().sliceName(slice), writersBytes);
     writer = opened;
     await(
         now,
-        opened.open(),
+        position == null && OutboxFormat.epochOf(sentKey) <= now.progress.skippedEpoch()
+            ? target
+                .survey()
+                .thenAccept(found -> requireFit(now, found))
+                .thenCompose(_ -> opened.open())
+            : opened.open(),
         stored -> {
           SinkPosition found = stored.map(SinkPosition::parse).orElse(null);
           check(now, found, sentKey);
@@ -258,6 +269,43 @@ final class Shipper {
             failure = null;
           }
         });
+  }
+
+  /** The brokers may have been away at CREATE. Only a slice that has passed this opens. */
+  private static void requireFit(Order now, TargetSurvey found) {
+    String own = now.progress.identity().sink();
+    if (!found.opened().contains(own)) {
+      found
+          .objectionTo(now.sink, now.ship.allSinks().stream().filter(not(own::equals)).toList())
+          .ifPresent(reason -> {
+            throw new SinkFailure(SinkFailure.Kind.LASTING, reason);
+          });
+    }
+  }
+
+  private boolean hasClaimed(Order now) {
+    return position != null && position.history() == now.progress.identity().history();
+  }
+
+  private boolean mustClaim(Order now) {
+    return now.mayHaveWriter()
+        && !now.progress.identity().earlierHistories().isEmpty()
+        && !hasClaimed(now);
+  }
+
+  /**
+   * Stores the position again under a restored cluster's history, which stops the original at its
+   * next change. No slice sends until all have, so the two never write side by side.
+   */
+  private void claim(Order now, SinkTarget.SliceWriter to) {
+    long skipped = now.progress.skippedEpoch();
+    long history = now.progress.identity().history();
+    SinkPosition claim =
+        position == null
+            ? SinkPosition.of(history, now.ship, skipped, OutboxFormat.endOf(skipped), 0)
+            : SinkPosition.of(
+                history, now.ship, position.epoch(), position.key(), position.copies());
+    await(now, to.commit(Collections.emptyIterator(), claim.text()), _ -> position = claim);
   }
 
   /**
@@ -297,7 +345,7 @@ final class Shipper {
         && (found == null || Arrays.compareUnsigned(found.key(), sentKey) < 0)) {
       throw new SinkFailure(
           SinkFailure.Kind.LASTING,
-          "the brokers no longer know that epoch %d was sent: they have lost it, or are other brokers, or the progress topic was deleted; unless that can be undone, drop the sink and create it again"
+          "the brokers no longer know that epoch %d was sent: they have lost it, or are other brokers, or the progress topic was deleted; unless that can be undone, drop the sink and create it again on an empty topic"
               .formatted(OutboxFormat.epochOf(sentKey)));
     }
   }
@@ -373,7 +421,7 @@ final class Shipper {
     return writer == null ? null : writer.holdup().orElse(null);
   }
 
-  private void report(Order now, long sentEpoch, long backlogBytes, long owedBytes) {
+  private void report(Order now, long sentEpoch, long backlogBytes, SliceBacklog.Owed owed) {
     platform
         .network()
         .send(
@@ -384,7 +432,9 @@ final class Shipper {
                 slice,
                 sentEpoch,
                 backlogBytes,
-                owedBytes,
+                owed.bytes(),
+                owed.singleBytes(),
+                hasClaimed(now),
                 trouble(),
                 failure != null && failure.kind() == SinkFailure.Kind.LASTING,
                 resumes,

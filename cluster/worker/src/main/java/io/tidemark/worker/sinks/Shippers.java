@@ -80,6 +80,7 @@ public final class Shippers {
                 sink.sink(),
                 sink.progress(),
                 sink.confirmed().get(slice),
+                sink.isClaimed(),
                 platform.memory().sinkBytes() / slices));
       }
     }

@@ -7,7 +7,6 @@ import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.dataflow.sink.OutboxReader.Page;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Sink;
-import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.SinkPosition;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.storage.format.Counts;
@@ -15,7 +14,6 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.Stamp;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
@@ -86,9 +84,7 @@ final class SinkTransaction {
   }
 
   SinkPosition end(long history, ToWorker.Ship order) {
-    Stamp stamp = new Stamp(order.served().generation(), parts.getLast().page.epoch());
-    return new SinkPosition(
-        history, order.lastingId(), new HistoryPoint(stamp, order.generationId()), key, copies);
+    return SinkPosition.of(history, order, parts.getLast().page.epoch(), key, copies);
   }
 
   /** Adds what it takes of the outbox, by the epochs of the keys there. */

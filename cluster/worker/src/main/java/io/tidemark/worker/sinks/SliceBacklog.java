@@ -16,8 +16,30 @@ final class SliceBacklog {
   /** How much of each epoch has been sent, and is still in the outbox. */
   private final NavigableMap<Long, Long> sentBytes = new TreeMap<>();
 
-  private final NavigableMap<Long, Long> countedBytes = new TreeMap<>();
+  private final Tally counted = new Tally();
+  private final Tally countedSingles = new Tally();
   private byte[] countedKey = OutboxFormat.endOf(0);
+
+  /** Bytes by epoch. A long outage has too many epochs to add up at each report. */
+  private static final class Tally {
+    private final NavigableMap<Long, Long> byEpoch = new TreeMap<>();
+    private long total;
+
+    void add(long epoch, long bytes) {
+      byEpoch.merge(epoch, bytes, Long::sum);
+      total += bytes;
+    }
+
+    long totalAfter(long epoch) {
+      Map<Long, Long> past = byEpoch.headMap(epoch, true);
+      total -= sum(past);
+      past.clear();
+      return total;
+    }
+  }
+
+  /** The size of some unsent changes, and of those among them that are no span's sums. */
+  record Owed(long bytes, long singleBytes) {}
 
   void sent(SinkTransaction transaction) {
     transaction.addStoredBytesTo(sentBytes);
@@ -36,7 +58,7 @@ final class SliceBacklog {
    * @param sentKey the last that has been sent
    * @param readers reads the final changes after a key
    */
-  long finalBytes(byte[] sentKey, Function<byte[], OutboxReader> readers) {
+  Owed countFinal(byte[] sentKey, Function<byte[], OutboxReader> readers) {
     if (Arrays.compareUnsigned(countedKey, sentKey) < 0) {
       countedKey = sentKey;
     }
@@ -46,11 +68,12 @@ final class SliceBacklog {
       if (page == null) {
         break;
       }
-      countedBytes.merge(page.storedEpoch(), page.storedBytes(), Long::sum);
+      counted.add(page.storedEpoch(), page.storedBytes());
+      countedSingles.add(page.storedEpoch(), page.isSummed() ? 0 : page.storedBytes());
       countedKey = page.lastKey();
     }
-    countedBytes.headMap(OutboxFormat.epochOf(sentKey), true).clear();
-    return sum(countedBytes);
+    long sentEpoch = OutboxFormat.epochOf(sentKey);
+    return new Owed(counted.totalAfter(sentEpoch), countedSingles.totalAfter(sentEpoch));
   }
 
   private static long sum(Map<Long, Long> bytes) {

@@ -3,16 +3,19 @@ package io.tidemark.connectors.sink;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.TargetSurvey;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -22,6 +25,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
@@ -90,6 +94,28 @@ public final class KafkaSink implements SinkTarget {
   }
 
   @Override
+  public CompletableFuture<TargetSurvey> survey() {
+    return check(asked -> {
+      TopicDescription target = asked.awaitTarget();
+      ProgressTopic progress = new ProgressTopic(this, asked);
+      progress.requireKeptForGood();
+      String weakness = progress.whyWeakerThan(SinkBrokers.replicasOf(target)).orElse(null);
+      // This comes first: a sink notes its opening before it writes any record.
+      boolean hasRecords = asked.hasRecords(target);
+      ProgressTopic.Contents found =
+          (hasRecords || weakness != null) && progress.exists()
+              ? progress.readAll(target.topicId().toString(), progress.claimedEnd())
+              : new ProgressTopic.Contents();
+      return new TargetSurvey(
+          hasRecords, sinksOf(found.slices()), sinksOf(found.progress().keySet()), weakness);
+    });
+  }
+
+  private static Set<String> sinksOf(Set<String> slices) {
+    return slices.stream().map(SinkProgress.Identity::sinkOf).collect(Collectors.toSet());
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
     return check(asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked)));
   }
@@ -99,7 +125,7 @@ public final class KafkaSink implements SinkTarget {
     String topicId = asked.awaitTarget().topicId().toString();
     ProgressTopic progress = new ProgressTopic(this, asked);
     progress.requireKeptForGood();
-    return !slices.isEmpty() && progress.exists()
+    return progress.exists()
         ? progress.readOwn(slices, topicId, progress.claimedEnd())
         : new ProgressTopic.Contents();
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -36,6 +37,7 @@ final class ProgressTopic {
   /** Compaction leaves the newest segment alone, and a new sink has to read all of that. */
   private static final int SEGMENT_BYTES = 16 << 20;
 
+  private static final int SAFE_REPLICAS = 3;
   private static final int FIRST_WINDOW = 1024;
   private static final String OPENED = "/opened";
   private static final String MENDS = "/mends/";
@@ -126,7 +128,22 @@ final class ProgressTopic {
     return brokers.describe(partition.topic()).isPresent();
   }
 
-  void create(int replicas) throws ExecutionException, InterruptedException {
+  /** Returns why it would not outlast the loss of a broker that a sink's topic outlasts, if so. */
+  Optional<String> whyWeakerThan(int replicas) throws ExecutionException, InterruptedException {
+    int needed = Math.min(replicas, SAFE_REPLICAS);
+    return brokers
+        .describe(partition.topic())
+        .map(SinkBrokers::replicasOf)
+        .filter(own -> own < needed)
+        .map(own ->
+            "the progress topic %s has fewer replicas than topic %s (%d), so a lost broker could end the sink; reassign it to %d brokers, or create the sink with a new progress_topic"
+                .formatted(partition.topic(), sink.topic, own, needed));
+  }
+
+  /** Later sinks share it, so it gets more replicas than the first one's topic if it can. */
+  void create(int topicReplicas) throws ExecutionException, InterruptedException {
+    int brokerCount = brokers.admin.describeCluster().nodes().get().size();
+    int replicas = Math.max(topicReplicas, Math.min(SAFE_REPLICAS, brokerCount));
     try {
       create(replicas, Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES)));
     } catch (ExecutionException e) {

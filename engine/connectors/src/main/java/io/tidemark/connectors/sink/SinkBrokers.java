@@ -1,5 +1,7 @@
 package io.tidemark.connectors.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.plan.catalog.SinkProgress;
@@ -79,6 +81,22 @@ final class SinkBrokers implements AutoCloseable {
             admin.describeTopics(List.of(topic)).allTopicNames(),
             UnknownTopicOrPartitionException.class)
         .map(topics -> topics.get(topic));
+  }
+
+  static int replicasOf(TopicDescription topic) {
+    return topic.partitions().getFirst().replicas().size();
+  }
+
+  boolean hasRecords(TopicDescription topic) throws ExecutionException, InterruptedException {
+    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+    topic
+        .partitions()
+        .forEach(each ->
+            asked.put(new TopicPartition(topic.name(), each.partition()), OffsetSpec.earliest()));
+    var starts = admin.listOffsets(asked).all().get();
+    return endsOf(asked.keySet(), IsolationLevel.READ_UNCOMMITTED).entrySet().stream()
+        .anyMatch(
+            end -> end.getValue().offset() > requireNonNull(starts.get(end.getKey())).offset());
   }
 
   /** Asks where partitions end for a consumer. */

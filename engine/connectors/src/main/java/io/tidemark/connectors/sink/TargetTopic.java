@@ -66,7 +66,7 @@ final class TargetTopic {
   }
 
   int replicas() {
-    return description.partitions().getFirst().replicas().size();
+    return SinkBrokers.replicasOf(description);
   }
 
   /** Takes the marks of a position that has been committed. */
@@ -188,7 +188,7 @@ final class TargetTopic {
       if (isAborted(logs, number, offset)) {
         throw new SinkFailure(
             SinkFailure.Kind.LASTING,
-            "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
+            "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again on an empty topic"
                 .formatted(offset, number, sink.topic));
       }
     }
@@ -388,7 +388,7 @@ final class TargetTopic {
   private SinkFailure lost(int partition) {
     return new SinkFailure(
         SinkFailure.Kind.LASTING,
-        "the brokers have lost records that were sent to partition %d of topic %s; drop the sink and create it again"
+        "the brokers have lost records that were sent to partition %d of topic %s; drop the sink and create it again on an empty topic"
             .formatted(partition, sink.topic));
   }
 }

@@ -19,11 +19,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -235,8 +238,7 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
 
     assertThatThrownBy(() -> send(sink, "tidemark-long-0", 1, "x".repeat(2 << 20)))
         .hasMessageContaining("too large for topic progress");
-    assertThatThrownBy(
-            () -> settled(() -> sink(kafka.address(), "fine", "expiring").positions(List.of())))
+    assertThatThrownBy(() -> settled(() -> sink(kafka.address(), "fine", "expiring").survey()))
         .hasMessageContaining("progress topic expiring would delete the sink's position");
   }
 
@@ -336,6 +338,27 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
                     .join())
             .isSubsetOf("latest", "PASSING");
       }
+    }
+  }
+
+  @Test
+  void aProgressTopicIsNoWeakerThanTheTopicsOfLaterSinks() throws Exception {
+    try (KafkaBroker first = KafkaBroker.start(dir.resolve("replicated"));
+        var _ = first.startSecond(dir.resolve("replica"), Map.of());
+        Admin admin = first.admin()) {
+      awaitBrokers(first, 2);
+      first.createTopic("trial", 1);
+      first.createTopic("thin", 1, Map.of("cleanup.policy", "compact"));
+      admin.createTopics(List.of(new NewTopic("out", 1, (short) 2))).all().get();
+      var _ = opened(sink(first.address(), "trial", PROGRESS), "tidemark-trial-0");
+
+      assertThat(settled(sink(first.address(), "out", PROGRESS)::survey).weakness()).isNull();
+      KafkaSink exposed = sink(first.address(), "out", "thin");
+      assertThat(settled(exposed::survey).weakness()).contains("reassign it to 2 brokers");
+
+      var both = Optional.of(new NewPartitionReassignment(List.of(1, 2)));
+      admin.alterPartitionReassignments(Map.of(new TopicPartition("thin", 0), both)).all().get();
+      TestTopic.await(() -> settled(exposed::survey).weakness() == null);
     }
   }
 

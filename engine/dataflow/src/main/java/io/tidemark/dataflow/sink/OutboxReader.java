@@ -43,6 +43,7 @@ public final class OutboxReader {
    * @param lastKey the key to go on after
    * @param storedEpoch the epoch that their keys in the outbox start with
    * @param storedBytes how much of the {@linkplain OutboxFormat.Header#bytes outbox} they take
+   * @param isSummed whether they are a span's
    */
   public record Page(
       long epoch,
@@ -50,7 +51,8 @@ public final class OutboxReader {
       Records rows,
       byte[] lastKey,
       long storedEpoch,
-      long storedBytes) {}
+      long storedBytes,
+      boolean isSummed) {}
 
   /** Reads what lies after a key, up to the end of an epoch. */
   public OutboxReader(
@@ -104,7 +106,8 @@ public final class OutboxReader {
         rows,
         key,
         OutboxFormat.epochOf(key),
-        all.page.values.lengths[all.take()]);
+        all.page.values.lengths[all.take()],
+        false);
   }
 
   private boolean isInSpan() {
@@ -158,7 +161,8 @@ public final class OutboxReader {
         rows,
         cursor,
         current.first(),
-        storedBytes);
+        storedBytes,
+        true);
   }
 
   /**

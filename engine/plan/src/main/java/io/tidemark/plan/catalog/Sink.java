@@ -156,8 +156,12 @@ public record Sink(
     return "-p" + Integer.toHexString(progressTopic.hashCode());
   }
 
+  public String topic() {
+    return options.getOrDefault("topic", "");
+  }
+
   private int topicHash() {
-    return options.getOrDefault("topic", "").hashCode();
+    return topic().hashCode();
   }
 
   public boolean isPaused() {

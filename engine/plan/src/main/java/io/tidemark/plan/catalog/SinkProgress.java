@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param sentEpoch all changes up to this epoch are in the topic, and may be deleted
  * @param spans the latest ones. The outboxes have taken note of all earlier ones.
  * @param unsentBuilds for the versions whose snapshot or difference is still needed, its epoch
- * @param dropped the other sinks of its topic that were dropped after {@code sentEpoch}
+ * @param dropped the other sinks of its topic that were dropped after {@code sentEpoch}, or that
+ *     the transaction which builds this one will drop
  */
 public record SinkProgress(
     RelationId origin,
@@ -60,7 +61,7 @@ public record SinkProgress(
 
   /**
    * Epochs whose changes are added up and sent as those of the last, since the relation could be
-   * read at none before it.
+   * read at none before it, or the sink was held back.
    *
    * @param open whether it cannot be read at the last one either, so that the span will grow
    * @param builds the versions that were published in it
@@ -88,6 +89,18 @@ public record SinkProgress(
   /** Finds the id that it has in a later catalog, in which its view may have been replaced. */
   public Optional<RelationId> versionIn(Catalog catalog) {
     return catalog.find(version).map(Relation::id).or(() -> catalog.successorOf(version));
+  }
+
+  /** Returns the last epoch that can be sent before its open span ends. Without one, any can. */
+  public long lastEpochBeforeOpenSpan() {
+    return !spans.isEmpty() && spans.getLast().open ? spans.getLast().first - 1 : Long.MAX_VALUE;
+  }
+
+  /** Returns this with one more sink to fence. */
+  public SinkProgress following(Dropped other) {
+    List<Dropped> all = Stream.concat(dropped.stream(), Stream.of(other)).toList();
+    return new SinkProgress(
+        origin, version, identity, skippedEpoch, sentEpoch, spans, unsentBuilds, stop, all);
   }
 
   public boolean hasLostChanges() {

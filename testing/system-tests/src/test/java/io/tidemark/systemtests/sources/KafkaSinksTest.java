@@ -13,6 +13,7 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -242,6 +244,45 @@ class KafkaSinksTest {
   }
 
   @Test
+  void aColumnIsWidenedUnderASinkWithEachEventOnceAndItsTopicTakesNoSecondSnapshot()
+      throws Exception {
+    all.kafka.createTopic("bookings", 1);
+    all.createSource("bookings", "id int", all.kafka.address(), "");
+    String create =
+        "CREATE SINK booked FROM bookings WITH (%s, envelope = 'append', parallelism = 1"
+            .formatted(options("booked", "json"));
+    AtomicInteger sent = new AtomicInteger();
+    try (SinkTopic topic = new SinkTopic(all.kafka, "booked", Map.of());
+        Connection sql = all.cluster.connect(0);
+        Statement drop = sql.createStatement()) {
+      all.run(create + ")");
+      try (var load = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            load.scheduleWithFixedDelay(
+                () -> {
+                  String event = "{\"id\":%d}".formatted(sent.getAndIncrement());
+                  var _ = all.producer.send(new ProducerRecord<>("bookings", event));
+                },
+                0,
+                2,
+                TimeUnit.MILLISECONDS);
+        KafkaCluster.await(() -> topic.read().isEmpty(), false);
+        all.run(
+            "BEGIN; DROP SINK booked; ALTER SOURCE bookings ALTER COLUMN id TYPE bigint; %s, snapshot = false); COMMIT"
+                .formatted(create));
+      }
+      KafkaCluster.await(() -> topic.read().size(), sent.get());
+      assertThat(topic.readToEnd().stream().map(Sent::value).distinct()).hasSize(sent.get());
+
+      drop.execute("ALTER SINK booked PAUSE");
+      drop.execute("DROP SINK booked");
+      assertThat((Throwable) drop.getWarnings()).hasMessageContaining("are discarded");
+      assertThatThrownBy(() -> all.run(create + ")")).hasMessageContaining("is not empty");
+    }
+    all.run("DROP SOURCE bookings");
+  }
+
+  @Test
   void aSinkStopsIfItsTopicIsCreatedAgainWhileItRuns() throws Exception {
     all.run("CREATE TABLE cards (id INT PRIMARY KEY); INSERT INTO cards VALUES (1)");
     try (SinkTopic topic = new SinkTopic(all.kafka, "twice", Map.of())) {
@@ -302,7 +343,7 @@ class KafkaSinksTest {
         statement.execute("CREATE TABLE wide (id INT PRIMARY KEY)");
         for (int sink = 0; sink < 4; sink++) {
           statement.execute(
-              "CREATE SINK s%d FROM wide WITH (%s, envelope = 'upsert', key = 'id', compression = '%s')"
+              "CREATE SINK s%d FROM wide WITH (%s, envelope = 'upsert', key = 'id', compression = '%s', shared_topic = true)"
                   .formatted(sink, options("wide", "json"), compression));
         }
         for (int rows : List.of(100, 20_000)) {

@@ -16,13 +16,16 @@ import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSinkContext;
 import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Binds CREATE SINK and ALTER SINK. */
 final class SinkBinder {
@@ -75,6 +78,29 @@ final class SinkBinder {
     Relation.View sink = (Relation.View) found;
     Sink.of(sink).changed(changes).check();
     return new Statement.AlterSink(name, verb, changes, sink);
+  }
+
+  /** Any other sink sends what it has before it goes, or shows why it has stopped. */
+  static void warnOfPaused(Statement.Drop drop, Binding binding) {
+    Catalog catalog = binding.catalog();
+    Set<RelationId> named =
+        drop.names().stream()
+            .flatMap(name -> catalog.find(name).stream())
+            .map(Relation::id)
+            .collect(Collectors.toSet());
+    for (Relation relation : catalog.withDependents(named)) {
+      if (relation.isSink()
+          && Sink.of(relation).isPaused()
+          && (drop.cascade() || named.contains(relation.id()))) {
+        binding
+            .warnings()
+            .add(
+                Errors.of(
+                    SqlState.WARNING,
+                    "sink \"%s\" is paused, so the changes that it has not sent are discarded",
+                    relation.name()));
+      }
+    }
   }
 
   /** Returns a sink over the next version of its input. It keeps its columns. */

@@ -68,6 +68,9 @@ public final class StatementBinder {
     if (!(rule instanceof DefinitionContext)) {
       binding.inputs().refuseMarkedTexts();
     }
+    if (bound instanceof Statement.Drop drop) {
+      SinkBinder.warnOfPaused(drop, binding);
+    }
     Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(
         bound,
