@@ -4,7 +4,7 @@
 
 **How it showed.** A source was created again for a new topic, from its shown text. That had `rejected_offsets = '0:1'`, so the new topic's second order was in no view.
 
-**Cause.** A source's options also hold its past, and `SHOW CREATE` left out only some of that. It also printed `former_lengths`, the followed mirrors and earlier values of options.
+**Cause.** A source's options also hold its past, and `SHOW CREATE` left out only some of that. It also printed `former_lengths` and the followed mirrors.
 
 **Fix.** `WrittenOptions` lists what the server writes, and only the rest is shown. `key_version` stays only where a copy would otherwise read other keys.
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * took over the past would reject, cut or follow events that the old one never saw.
  */
 public final class WrittenOptions {
-  /** The options that the server writes. */
+  /** The options that the server writes, but for former units and encodings, which the topic still has. */
   private static final List<String> SERVERS =
       Stream.of(
               Stream.of(
@@ -25,8 +25,7 @@ public final class WrittenOptions {
                   Mirrors.OPTION,
                   Watermark.COLUMN,
                   Watermark.DELAY),
-              SlotOptions.OWN.stream(),
-              Stream.of(ReadingOption.values()).map(ReadingOption::formerOption))
+              SlotOptions.OWN.stream())
           .flatMap(names -> names)
           .toList();
 

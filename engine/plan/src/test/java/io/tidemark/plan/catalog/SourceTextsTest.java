@@ -23,7 +23,7 @@ class SourceTextsTest {
   }
 
   @Test
-  void copyLacksThePast() {
+  void copyLacksThePastButKnowsFormerUnits() {
     Map<String, String> stored =
         Map.of(
             "on_error", "reject",
@@ -34,7 +34,7 @@ class SourceTextsTest {
             "archive_claim", "7",
             "key_version", "4");
     assertThat(WrittenOptions.of(source(List.of(0), stored)))
-        .isEqualTo(Map.of("on_error", "reject"));
+        .isEqualTo(Map.of("on_error", "reject", "former_timestamp_units", "seconds"));
   }
 
   @Test
