@@ -3,7 +3,6 @@ package io.tidemark.plan.catalog;
 import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.Mirrors;
-import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.upstream.SlotOptions;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,10 @@ import java.util.stream.Stream;
  * took over the past would reject, cut or follow events that the old one never saw.
  */
 public final class WrittenOptions {
-  /** The options that the server writes, but for former units and encodings, which the topic still has. */
+  /**
+   * The options that the server writes, but for former units and encodings, which the topic still
+   * has.
+   */
   private static final List<String> SERVERS =
       Stream.of(
               Stream.of(

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.clients;
 
+import static io.tidemark.systemtests.clients.DbtProject.outcomes;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,7 +35,7 @@ class DbtTest {
   private static final String TOTALS = "SELECT sum(orders), sum(revenue) FROM shop.seller_revenue";
   private static final String IDS = "SELECT relname, oid FROM pg_class ORDER BY 1";
 
-  @TempDir private Path project;
+  private DbtProject project;
   private int port;
 
   @Test
@@ -43,6 +44,7 @@ class DbtTest {
         LocalCluster cluster =
             LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL)) {
       port = cluster.sqlPort(0);
+      project = DbtProject.create(dir.resolve("project"), port, "ann");
       List.of("orders", "carts", "stock_moves", "leaders")
           .forEach(topic -> kafka.createTopic(topic, 1));
       psql(
@@ -54,7 +56,7 @@ class DbtTest {
       try (ExecutorService threads = Executors.newCachedThreadPool()) {
         Future<?> orders = threads.submit(() -> sendOrders(kafka, sent, done));
         try {
-          assertThat(dbt("build").checkedOutput()).contains("PASS=15 WARN=0 ERROR=0");
+          assertThat(project.dbt("build").checkedOutput()).contains("PASS=15 WARN=0 ERROR=0");
           assertThat(
                   psql(
                       "SELECT has_table_privilege('bob', 'shop.top_sellers', 'select'), obj_description('shop.top_sellers'::regclass)"))
@@ -80,46 +82,51 @@ class DbtTest {
       awaitTotals(sent.get());
       assertThat(psql("SELECT state FROM tidemark.sinks")).isEqualTo("running");
 
-      write(
+      project.write(
           "models/kept.sql",
           "{{ config(full_refresh=false) }} SELECT count(*) FROM {{ ref('seller_revenue') }}, {{ ref('fees') }}");
-      assertThat(dbt("build", "--full-refresh", "--select", "seller_revenue", "fees").output())
+      assertThat(
+              project.dbt("build", "--full-refresh", "--select", "seller_revenue", "fees").output())
           .contains(
               "seller_revenue gets no full refresh",
               "fees gets no full refresh",
               "would lose events");
       awaitTotals(sent.get());
-      Files.delete(project.resolve("models/kept.sql"));
+      Files.delete(project.folder().resolve("models/kept.sql"));
 
-      dbt("build", "--full-refresh", "--select", "seller_revenue+").checkedOutput();
+      project.dbt("build", "--full-refresh", "--select", "seller_revenue+").checkedOutput();
       awaitTotals(sent.get() - expired);
-      dbt("docs", "generate", "--no-compile").checkedOutput();
-      assertThat(project.resolve("target/catalog.json")).content().contains("\"unit_price\"");
+      project.dbt("docs", "generate", "--no-compile").checkedOutput();
+      assertThat(project.folder().resolve("target/catalog.json"))
+          .content()
+          .contains("\"unit_price\"");
     }
   }
 
   private void changeWithoutHistory() throws IOException {
     String ids = psql(IDS);
-    assertThat(outcomes(dbt("run").checkedOutput(), "UNCHANGED")).hasSize(10);
+    assertThat(outcomes(project.dbt("run").checkedOutput(), "UNCHANGED")).hasSize(10);
     assertThat(psql(IDS)).isEqualTo(ids);
 
-    edit("seller_revenue", "END * unit_price) AS revenue", "END * unit_price) * 3 AS revenue");
-    edit("carts", "quantity   INTEGER", "quantity BIGINT, coupon TEXT DEFAULT 'a, b'");
-    edit("leaders", "'upsert'", "'upsert', compression = 'lz4'");
-    edit("best", "seller_id", "1 AS place, seller_id");
-    String changes = dbt("build").checkedOutput();
+    project.edit(
+        "seller_revenue", "END * unit_price) AS revenue", "END * unit_price) * 3 AS revenue");
+    project.edit("carts", "quantity   INTEGER", "quantity BIGINT, coupon TEXT DEFAULT 'a, b'");
+    project.edit("leaders", "'upsert'", "'upsert', compression = 'lz4'");
+    project.edit("best", "seller_id", "1 AS place, seller_id");
+    String changes = project.dbt("build").checkedOutput();
     assertThat(outcomes(changes, "REPLACED")).contains("seller_revenue");
     assertThat(outcomes(changes, "ALTERED")).containsExactlyInAnyOrder("carts", "leaders");
     assertThat(outcomes(changes, "RECREATED")).containsExactly("best");
 
     // Each of these would lose what has been counted.
     ids = psql(IDS);
-    edit("seller_revenue", "FROM ", ", max(ts) AS last_sale FROM ");
-    edit("stock_moves", "topic = 'stock_moves'", "topic = 'carts'");
-    edit("fraud_score", "SELECT o.", "{{ config(materialized='view') }} SELECT o.");
-    edit("seller_hourly", "SELECT", "{{ config(options={'history': 'discard'}) }} SELECT");
-    assertThat(dbt("run").output()).contains("ERROR=4", "--full-refresh");
-    assertThat(dbt("run", "--empty", "--select", "top_sellers").output()).contains("ERROR=1");
+    project.edit("seller_revenue", "FROM ", ", max(ts) AS last_sale FROM ");
+    project.edit("stock_moves", "topic = 'stock_moves'", "topic = 'carts'");
+    project.edit("fraud_score", "SELECT o.", "{{ config(materialized='view') }} SELECT o.");
+    project.edit("seller_hourly", "SELECT", "{{ config(options={'history': 'discard'}) }} SELECT");
+    assertThat(project.dbt("run").output()).contains("ERROR=4", "--full-refresh");
+    assertThat(project.dbt("run", "--empty", "--select", "top_sellers").output())
+        .contains("ERROR=1");
     assertThat(psql(IDS)).isEqualTo(ids);
   }
 
@@ -199,7 +206,7 @@ class DbtTest {
             .matcher(script)
             .results()
             .toList()) {
-      write(
+      project.write(
           "models/" + statement.group(2) + ".sql",
           (statement.group(1).equals("SOURCE") ? "{{ config(materialized='source') }}" : "")
               + statement
@@ -207,7 +214,7 @@ class DbtTest {
                   .replace(":'brokers'", "'" + brokers + "'")
                   .replaceAll("FROM (\\w+)", "FROM {{ ref('$1') }}"));
     }
-    write(
+    project.write(
         "models/leaders.sql",
         """
         {{ config(materialized='sink') }}
@@ -215,14 +222,14 @@ class DbtTest {
           topic = 'leaders', format = 'json', key = 'seller_id', envelope = 'upsert')
         """
             .formatted(brokers));
-    write(
+    project.write(
         "models/best.sql",
         "{{ config(materialized='view') }} SELECT seller_id FROM {{ ref('top_sellers') }} -- end");
-    write(
+    project.write(
         "models/known.sql",
         "{{ config(materialized='table') }} SELECT * FROM {{ ref('fees') }} -- end");
-    write("seeds/fees.csv", "country,fee\nde,0.1\n");
-    write(
+    project.write("seeds/fees.csv", "country,fee\nde,0.1\n");
+    project.write(
         "models/schema.yml",
         """
         models:
@@ -238,51 +245,6 @@ class DbtTest {
                 data_tests:
                   - relationships: {arguments: {to: ref('seller_revenue'), field: seller_id}}
         """);
-    write(
-        "dbt_project.yml",
-        """
-        name: marrowgate
-        profile: shop
-        flags: {send_anonymous_usage_stats: false}
-        models: {+materialized: materialized_view}
-        """);
-    write(
-        "profiles.yml",
-        "shop: {target: it, outputs: {it: {type: tidemark, host: 127.0.0.1, port: %d, user: ann, schema: shop, threads: 4}}}"
-            .formatted(port));
-  }
-
-  private void edit(String model, String old, String replacement) throws IOException {
-    String name = "models/" + model + ".sql";
-    String text = Files.readString(project.resolve(name));
-    assertThat(text).contains(old);
-    write(name, text.replaceFirst(Pattern.quote(old), replacement));
-  }
-
-  private void write(String name, String text) throws IOException {
-    Files.createDirectories(project.resolve(name).getParent());
-    Files.writeString(project.resolve(name), text);
-  }
-
-  private Commands.Result dbt(String... arguments) {
-    ProcessBuilder call =
-        new ProcessBuilder(
-            PostgresTools.INSTALLED.resolve("dbt/bin/dbt").toString(), "--no-use-colors");
-    call.command().addAll(List.of(arguments));
-    call.environment().put("PYTHONPATH", Commands.home().resolve("deploy/dbt").toString());
-    call.environment().put("PYTHONDONTWRITEBYTECODE", "1");
-    call.environment().put("DO_NOT_TRACK", "1");
-    Commands.Result result = Commands.run(call.directory(project.toFile()), Duration.ofMinutes(3));
-    System.out.println(result.output());
-    return result;
-  }
-
-  private static List<String> outcomes(String output, String word) {
-    return Pattern.compile("shop\\.(\\w+) [. ]*\\[" + word)
-        .matcher(output)
-        .results()
-        .map(each -> each.group(1))
-        .toList();
   }
 
   private String psql(String sql) {
