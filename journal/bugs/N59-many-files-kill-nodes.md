@@ -8,7 +8,7 @@
 
 **Fix.** A list is packed in parts of 256 files. Equal parts are one object on a node and are unpacked once, and `CatalogDelta` logs only those that have changed. `ListRoom` lets the lists of all sources together grow to a quarter of the leader's heap, and refuses more while the folder is still being listed. A list that is larger already stays in use.
 
-**Test.** `ListRoomTest`, and `CatalogGrowthTest.theVersionsOfAListOfFilesShareTheirPartsInTheLogAndOnTheHeap`.
+**Test.** `ListRoomTest`, and `CatalogGrowthTest.theVersionsOfAListOfFilesShareTheirPartsInTheLogAndOnTheHeap`. In one run on three nodes of 1 GiB, a view counted 112,000 files in 23 s, and 20 more that came one by one with a pin after each. The reproduction's 180,000 are refused with `55000`.
 
 **Cost.** Nodes of 1 GiB take about 120,000 files, and the full 200,000 need 2 GiB. The stored list has a new form, and that of 0.6.0 is read as one part.
 
