@@ -35,6 +35,11 @@ The growth is compared with the most space that the store has had in the last mi
 **A fault of the wait.** A tester of the sinks cut one node of three off for 35 s. As it came back, a paused sink's backlog was deleted, with 67 GB free. The 30 s counted from the last report of a roomy disk, so silence passed for a shortage.
 Now only the time between two reports of a short disk counts, and at most 10 s of it. The worker's latest heartbeat must also show under 25% free. `SinksOnShortDisksTest.aWorkersSilenceIsNoShortage` tests it.
 
-**What is left.** A tester had four backlogs gain 10 MB a second on a disk of 400 MB. The others refilled the space of a deleted one within the 20 s before the next may go, and writes were refused for over 38 s.
+**What that left.** A tester had four backlogs gain 10 MB a second on a disk of 400 MB. The others refilled the space of a deleted one within the 20 s before the next may go, and writes were refused for over 38 s.
 A burst after a rest also got a refusal. Writes of 8 MB were refused for over a minute, with 13 MB free and the backlog still there. They do not count as growth while they can be taken back. Writes of 20 MB proved nothing, since some were refused without a sink too.
-`testing/known-bugs/sinks/backlogs-fill-the-disk.py` has the three forms. No fix was tried.
+
+**Fix for keyed sinks.** They [fold](../sink-backlogs.md) before the disk is short. At first they did so once they took as much as they left free, and all three forms still had refusals: backlogs of 89 to 142 MB had left 64 to 150 MB of the 400.
+With a sixteenth of the free space, each form passed in one run. `FastBacklogTest.itIsFoldedBeforeTheDiskIsFull` checks the size. The cost is that a sink can fold well below its `max_backlog`.
+
+**What is left.** Appending sinks cannot fold. Four that gained up to 30 MB a second had 44 and 68 of 300 writes refused (`testing/known-bugs/sinks/appending-backlogs-fill-the-disk.py`).
+Deleting sooner would trade committed changes for refusals that pass, and was not tried.

@@ -17,7 +17,11 @@ class FastBacklogTest {
 
   @Test
   void itIsFoldedBeforeTheDiskIsFull() {
-    growBacklog(120);
+    createSink("");
+    one.runAndWait("ALTER SINK out PAUSE");
+    rewrite(120);
+    assertThat(one.query("SELECT backlog_bytes < %d FROM tidemark.sinks".formatted(DISK_BYTES / 8)))
+        .containsExactly("t");
 
     one.runAndWait("ALTER SINK out RESUME");
     one.simulation.runFor(Duration.ofSeconds(20));
@@ -42,20 +46,7 @@ class FastBacklogTest {
 
   @Test
   void anAppendingSinksIsDeletedBeforeTheDiskIsFull() {
-    one.disk(0).setCapacity(DISK_BYTES);
-    one.runAndWait(Bank.SCHEMA.getFirst());
-    one.runAndWait(
-        "CREATE MATERIALIZED VIEW v AS SELECT repeat(md5(payer::text), 220) AS body FROM wires");
-    one.runAndWait(
-        "CREATE SINK out FROM v WITH (connector = 'simulated', topic = 'out', envelope = 'append')");
-    one.runAndWait("ALTER SINK out PAUSE");
-    for (int second = 0; second < 80; second++) {
-      for (int payer = 0; payer < 2 * ROWS; payer++) {
-        bank.logs.get("wires").append(0, payer, 0, 1);
-      }
-      one.simulation.runFor(Duration.ofSeconds(1));
-      assertThat(one.disk(0).usedBytes()).isLessThan(DISK_BYTES * 95L / 100);
-    }
+    appendWhilePaused(80);
 
     assertThat(one.query("SELECT state, error FROM tidemark.sinks"))
         .singleElement()
@@ -65,7 +56,7 @@ class FastBacklogTest {
 
   @Test
   void aBriefShortageSparesItIfThereWasRoom() {
-    growBacklog(20);
+    appendWhilePaused(20);
 
     one.disk(0).setCapacity(one.disk(0).usedBytes() * 107 / 100);
     one.simulation.runFor(Duration.ofSeconds(15));
@@ -73,10 +64,21 @@ class FastBacklogTest {
     assertThat(one.query("SELECT state FROM tidemark.sinks")).containsExactly("paused");
   }
 
-  private void growBacklog(int seconds) {
-    createSink("");
+  private void appendWhilePaused(int seconds) {
+    one.disk(0).setCapacity(DISK_BYTES);
+    one.runAndWait(Bank.SCHEMA.getFirst());
+    one.runAndWait(
+        "CREATE MATERIALIZED VIEW v AS SELECT repeat(md5(payer::text), 220) AS body FROM wires");
+    one.runAndWait(
+        "CREATE SINK out FROM v WITH (connector = 'simulated', topic = 'out', envelope = 'append')");
     one.runAndWait("ALTER SINK out PAUSE");
-    rewrite(seconds);
+    for (int second = 0; second < seconds; second++) {
+      for (int payer = 0; payer < 2 * ROWS; payer++) {
+        bank.logs.get("wires").append(0, payer, 0, 1);
+      }
+      one.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(one.disk(0).usedBytes()).isLessThan(DISK_BYTES * 95L / 100);
+    }
   }
 
   private void createSink(String options) {

@@ -23,6 +23,12 @@ import org.slf4j.LoggerFactory;
 final class BacklogLimits {
   private static final Logger LOG = LoggerFactory.getLogger(BacklogLimits.class);
 
+  /**
+   * Backlogs that cannot be sent fold at one part in so many of the free space. A stored byte takes
+   * several until logs and files are compacted, and adding up needs room too.
+   */
+  private static final int FREE_PARTS = 16;
+
   private final Clock clock;
   private final WorkerHeartbeats workers;
   private final SliceReports reports;
@@ -91,8 +97,7 @@ final class BacklogLimits {
       return singleBytes(progress) > sink.maxBacklogBytes()
           || workers.diskHogs().contains(progress.origin());
     }
-    // Together they take at most as much as they leave free.
-    long roomBytes = workers.worstStrain().freeDiskBytes() / stuckSinceNanos.size();
+    long roomBytes = workers.worstStrain().freeDiskBytes() / FREE_PARTS / stuckSinceNanos.size();
     return reports.of(progress).mapToLong(SliceStatus::owedBytes).sum() > sink.maxBacklogBytes()
         || reports.backlogBytes(progress) > roomBytes;
   }
