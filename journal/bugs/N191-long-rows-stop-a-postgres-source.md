@@ -8,6 +8,6 @@
 
 **Fix.** An epoch takes no further chunk once its rows have a 64th of the heap beyond 512 bytes each.
 
-**Test.** `PostgresServersTest.manyLongRowsAreSpreadOverEpochs`.
+**Test.** `PostgresServersTest.manyLongRowsAreSpreadOverEpochs`. Its first version ran on three nodes, and passed without the fix.
 
 **Cost.** On such a node, wide rows come at about 4 MB an epoch, in a copy too. Narrow rows are not affected.

@@ -17,7 +17,7 @@ The test of the kind is `PostgresHalvesTest.whatWasReadableReadsTheSameInACopyAn
 
 | Lead | Result |
 | --- | --- |
-| Windows close over half a transaction whose source stands | By reading, the planner of watermarks took such a view for finished. It now asks `CommittedEpoch.isWhole`. It was not reproduced on real processes. |
+| Windows close over half a transaction whose source stands | By reading, the planner of watermarks took such a view for finished. It now asks `CommittedEpoch.isWhole`. It was not reproduced, and has no test: `EMIT ON WINDOW CLOSE` over such a table is refused with `0A000`. |
 | Views keep their prior versions across DDL | By reading, harmless. A replacement has a new id, and so no prior version. Widening a table changes no stored byte. |
 | A build is published in that state | So it is: that is what is left of [R143](R143-needless-postgres-stops.md), which stays open. A widening needs it, since it may be the only way to the next snapshot. |
 | Subscriptions pin such an epoch | Kept on purpose. They have just read their query there, and a view that they do not read must not cost them their way to resume. |

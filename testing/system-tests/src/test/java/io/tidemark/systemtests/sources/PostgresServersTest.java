@@ -13,7 +13,9 @@ import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.LocalCluster;
 import io.tidemark.types.RelationId;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Servers with settings, types and values beyond the usual. */
 @SharedCluster
@@ -76,12 +79,15 @@ class PostgresServersTest extends PostgresFixture {
   }
 
   @Test
-  void manyLongRowsAreSpreadOverEpochs() throws SQLException {
-    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, body text)");
-    rig.follow("t");
-    rig.upstream(
-        "INSERT INTO t SELECT i, repeat(md5(i::text), 220000) FROM generate_series(1, 31) i");
-    rig.assertSame("SELECT id, md5(body) FROM t");
+  void manyLongRowsAreSpreadOverEpochs(@TempDir Path dir) throws SQLException {
+    try (LocalCluster node = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1));
+        PostgresRig small = new PostgresRig(server, node)) {
+      small.upstream("CREATE TABLE t (id int PRIMARY KEY, body text)");
+      small.follow("t");
+      small.upstream(
+          "INSERT INTO t SELECT i, repeat(md5(i::text), 220000) FROM generate_series(1, 31) i");
+      small.assertSame("SELECT count(*) FROM t", "SELECT md5(body) FROM t WHERE id = 31");
+    }
   }
 
   /** The snapshot waits for an open transaction meanwhile. */
