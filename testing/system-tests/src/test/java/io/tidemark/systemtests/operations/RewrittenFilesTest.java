@@ -312,7 +312,7 @@ class RewrittenFilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"whole, 1, true", "split, 3, true", "early, 1, false", "early_split, 3, false"})
+  @CsvSource({"whole, 1, true", "split, 3, true", "early, 1, false", "early_split, 2, false"})
   void aCompactionIsRefusedWhileItsInputsAreStillThere(String source, int parts, boolean hasView)
       throws Exception {
     Path folder = dir.resolve(source);
