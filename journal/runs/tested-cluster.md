@@ -1,6 +1,6 @@
 # Dying nodes, stopped commits and upgrades, tested
 
-A model, the tester of the cluster, tested 6c5ecd6ed for 45 minutes on five CPUs of a busy machine, with nodes of 1 GiB. The finds' scripts are listed in [open.txt](../../testing/known-bugs/open.txt).
+A model, the tester of the cluster, tested 6c5ecd6ed for 40 minutes on five CPUs of a busy machine, with nodes of 1 GiB. The finds' scripts are listed in [open.txt](../../testing/known-bugs/open.txt).
 
 ## Finds
 
@@ -25,12 +25,12 @@ Each showed at least twice, and passed with `CONTROL=1`. Thread dumps prove wher
 | `hunts/large-statements.py`: 20 shapes, from one client and from 24 | 18 are answered or refused. |
 | `hunts/catalog-growth.py` on one node | All parts but privileges end in a refusal, or ran for 100 s. |
 | `hunts/random-rights-through-an-upgrade.py` | The catalog is the same after an upgrade from 0.6.0, kills and three restores. |
-| Clusters that 0.6.0 had left stuck by N53, N54 and N56 | Each commits after the upgrade. |
+| Clusters that 0.6.0 had left stuck by N53, N54, N56 and N95 | Each commits after the upgrade. |
 | 1,236 random transactions of indexes, added columns, replacements and writes | No epoch failed, and each index agreed with a scan. |
 
 ## Leads
 
-- No input was found that starts a `CulpritSearch`, so it has not run on real processes here. Nor has the upgrade of a cluster that N95 had stopped.
+- No input was found that starts a `CulpritSearch`, so it has not run on real processes here.
 - `INSERT … ON CONFLICT DO UPDATE` shows N162 too. `Merge:215-225` charges its programs to nobody, so it may also have N161.
 - A coordinator that returns empty beside a large catalog gets the snapshot, as in N164.
 - Of 48 queries with 800 `NOT (a = … AND b = …)` from 24 clients, half got `54000`, which says not to retry.
