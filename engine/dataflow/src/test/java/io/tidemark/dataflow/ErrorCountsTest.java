@@ -4,7 +4,7 @@ import static io.tidemark.types.SqlState.DIVISION_BY_ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.catalog.ViewErrors;
+import io.tidemark.plan.standing.ViewErrors;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.standing.RelationStates;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.router.Snapshot;

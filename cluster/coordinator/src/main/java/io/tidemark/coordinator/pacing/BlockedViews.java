@@ -4,7 +4,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.BlockedInputs;
+import io.tidemark.plan.standing.BlockedInputs;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;

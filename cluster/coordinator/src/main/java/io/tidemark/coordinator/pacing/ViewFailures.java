@@ -6,7 +6,7 @@ import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.state.BlockedInputs;
+import io.tidemark.plan.standing.BlockedInputs;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.ToCoordinator;

@@ -6,7 +6,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.state.BlockedInputs;
+import io.tidemark.plan.standing.BlockedInputs;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.Outcome;

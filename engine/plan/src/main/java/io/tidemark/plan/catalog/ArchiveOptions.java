@@ -23,7 +23,7 @@ public record ArchiveOptions(Map<String, String> options) {
    * Absent, the source may begin an archive but take none over. A restore makes it {@link #PAUSED},
    * and each {@code RESUME ARCHIVE} a new number, which is good for one takeover.
    */
-  static final String CLAIM = "archive_claim";
+  public static final String CLAIM = "archive_claim";
 
   private static final String PAUSED = "paused";
 

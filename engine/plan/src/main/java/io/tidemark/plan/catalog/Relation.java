@@ -9,6 +9,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.plan.source.SourceGaps;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -27,13 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of the catalog. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Relation {
+public sealed interface Relation extends WayOn.Subject {
   RelationId id();
 
   RelationHeader header();
 
   default QualifiedName qualifiedName() {
     return header().name();
+  }
+
+  @Override
+  default String quotedName() {
+    return qualifiedName().quoted();
   }
 
   /**

@@ -20,8 +20,8 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
   /** The watermark before any event, which no time lies before. */
   public static final long NONE = Long.MIN_VALUE;
 
-  static final String COLUMN = "watermark_column";
-  static final String DELAY = "watermark_delay_micros";
+  public static final String COLUMN = "watermark_column";
+  public static final String DELAY = "watermark_delay_micros";
   private static final String MAX_AHEAD = "max_ahead";
   private static final String IDLE_AFTER = "idle_after";
 

@@ -1,6 +1,5 @@
 package io.tidemark.plan.source;
 
-import io.tidemark.plan.catalog.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,7 @@ public record SourceFailure(Kind kind, String message, @Nullable EventOffset eve
   }
 
   /** Returns the message, whose statements name the source as it is called now. */
-  public String messageFor(Relation source) {
+  public String messageFor(WayOn.Subject source) {
     return WayOn.shown(message, source);
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.plan.source;
 
-import io.tidemark.plan.catalog.Relation;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,13 +16,17 @@ public final class WayOn {
   private static final Pattern SUBJECT =
       Pattern.compile("(?<=ALTER (?:SOURCE|SINK) )(?:\"[^\"]*+\"|[^\\s\"])++(?= (?:SET|RESUME))");
 
+  /** A source or a sink, as a catalog has it. */
+  public interface Subject {
+    /** Returns its name as a statement must write it. */
+    String quotedName();
+  }
+
   private WayOn() {}
 
   /** Returns an error of a source or a sink, whose statements name that as it is called now. */
-  public static String shown(String error, Relation subject) {
-    return SUBJECT
-        .matcher(error)
-        .replaceAll(Matcher.quoteReplacement(subject.qualifiedName().quoted()));
+  public static String shown(String error, Subject subject) {
+    return SUBJECT.matcher(error).replaceAll(Matcher.quoteReplacement(subject.quotedName()));
   }
 
   /** Returns the end of a sentence, in which the statements stand last. */

@@ -2,6 +2,7 @@ package io.tidemark.plan.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.ddl.WrittenOptions;
 import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;

@@ -13,7 +13,7 @@ import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.catalog.Watermark;
-import io.tidemark.plan.catalog.WrittenOptions;
+import io.tidemark.plan.ddl.WrittenOptions;
 import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.sql.bind.CurrentText;
 import io.tidemark.sql.bind.Descriptions;

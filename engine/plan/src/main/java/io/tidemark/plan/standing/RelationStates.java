@@ -1,5 +1,7 @@
-package io.tidemark.plan.catalog;
+package io.tidemark.plan.standing;
 
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.types.RelationId;

@@ -1,5 +1,9 @@
-package io.tidemark.plan.catalog;
+package io.tidemark.plan.ddl;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.FormerLengths;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.Mirrors;

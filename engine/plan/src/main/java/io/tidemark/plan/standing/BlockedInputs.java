@@ -1,8 +1,9 @@
-package io.tidemark.plan.state;
+package io.tidemark.plan.standing;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,9 @@
-package io.tidemark.plan.catalog;
+package io.tidemark.plan.standing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
