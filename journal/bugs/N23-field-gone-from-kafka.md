@@ -6,7 +6,7 @@
 
 **Cause.** A column that a schema lacks was always NULL. Only an alias or a Protobuf number counted as a sign of a rename.
 
-**Fix.** The live reader stops if a view reads the column, until `aliases` or `missing_fields` says what is meant. With a registry, the sign is an earlier version that filled it. Replays do not ask, so they read what the source has passed as it did.
+**Fix.** The live reader stops if a view reads the column, until `aliases` or `missing_fields` says what is meant. With a registry, the sign is an earlier version that filled it. Replays did not ask, until [N152](N152-later-view-of-a-renamed-field.md).
 
 Kafka Connect's schemas have no history. A reader's own memory would be lost when a partition moves, and would take an old producer's events for a loss. So there the sign is a field without a column beside the column without a field.
 

@@ -27,6 +27,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -194,7 +195,7 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean awaitsLook(List<RelationId> reads, Duration limit) {
+  public boolean awaitsLook(List<RelationId> reads, Duration limit, boolean needsSlack) {
     if (isPinned || !refusals.hasFiles()) {
       return false;
     }
@@ -202,13 +203,30 @@ final class EpochSnapshot implements Snapshot {
     for (RelationId source : refusals.filesUnder(reads)) {
       Duration staleness = staleness(source);
       if (staleness.multipliedBy(2).compareTo(limit) > 0 && delay(source).compareTo(limit) <= 0) {
-        if (askedFor.add(source)) {
+        if (lastWithFilesOf(source).askedFor.add(source)) {
           client.wakeUp().askForLook(source);
         }
-        awaits |= staleness.compareTo(limit) > 0;
+        awaits |= needsSlack || staleness.compareTo(limit) > 0;
       }
     }
     return awaits;
+  }
+
+  /** A later look that has found no further file shows that this epoch still has them all. */
+  private EpochSnapshot lastWithFilesOf(RelationId source) {
+    if (isPinned || !refusals.isOfFiles(source)) {
+      return this;
+    }
+    EpochSnapshot newest = (EpochSnapshot) client.newest();
+    SourceProgress own = heard.epoch().sources().get(source);
+    SourceProgress later = newest.heard.epoch().sources().get(source);
+    return own != null
+            && later != null
+            && newest.epoch() > epoch()
+            && own.identity().equals(later.identity())
+            && Arrays.equals(own.offsets(), later.offsets())
+        ? newest
+        : this;
   }
 
   private Duration ageOf(RelationId relation, boolean withFinding) {
@@ -225,7 +243,7 @@ final class EpochSnapshot implements Snapshot {
               .findAny()
               .orElseGet(() -> ageOf(table.source(), withFinding));
       case Relation.Source source when source.id().value() >= Catalog.FIRST_USER_ID -> {
-        SourceProgress progress = heard.epoch().sources().get(relation);
+        SourceProgress progress = lastWithFilesOf(relation).heard.epoch().sources().get(relation);
         yield ageOf(
             progress == null
                 ? 0

@@ -68,8 +68,10 @@ public interface Snapshot extends ShardAccess {
   /**
    * Asks for a look at the files under some relations, if they will soon need one to stay within a
    * limit of staleness. Returns whether only such a look is lacking now.
+   *
+   * @param needsSlack whether half of the limit must be left
    */
-  default boolean awaitsLook(List<RelationId> reads, Duration limit) {
+  default boolean awaitsLook(List<RelationId> reads, Duration limit, boolean needsSlack) {
     return false;
   }
 

@@ -66,6 +66,10 @@ final class SourceRefusals {
     return !files.isEmpty();
   }
 
+  boolean isOfFiles(RelationId source) {
+    return files.contains(source);
+  }
+
   /** Returns the sources of files that some relations are made from. */
   List<RelationId> filesUnder(List<RelationId> reads) {
     return reads.stream().flatMap(id -> rootsOf(id).stream()).filter(files::contains).toList();

@@ -243,6 +243,12 @@ public final class GapReviews implements AutoCloseable {
               && (takesStock || (lost != null && Objects.equals(before, lost.prints)));
       if (lost != null && !isAccepted && loss == null) {
         loss = describe(partition, lost);
+      } else if (lost != null && takesStock) {
+        LOG.warn(
+            "Source {} keeps {} rows whose keys partition {} lacks, since it has accepted a loss",
+            source.name(),
+            lost.count,
+            partition);
       }
     }
     MissingKeys now = new MissingKeys(takesStock ? acceptedMillis : known.acceptedMillis(), prints);

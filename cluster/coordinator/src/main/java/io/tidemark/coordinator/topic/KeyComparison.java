@@ -5,7 +5,6 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.KeyPrints;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
@@ -46,7 +45,7 @@ final class KeyComparison {
     final List<String> examples = new ArrayList<>();
     long count;
 
-    /** The sum of their prints. */
+    /** The sum of their prints, with the versions: a key that has come back is another row. */
     long prints;
   }
 
@@ -212,7 +211,7 @@ final class KeyComparison {
         if (unseen.has(page.prints()[row])) {
           KeyPage.NamedKey name = page.names().get(row);
           Vanished lost = vanished.computeIfAbsent(name.partition(), _ -> new Vanished());
-          lost.prints += KeyPrints.withoutVersion(page.prints()[row]);
+          lost.prints += page.prints()[row];
           if (lost.count++ < NAMED_KEYS) {
             lost.examples.add(name.key());
           }

@@ -160,7 +160,7 @@ public record Subscribing(
     return limit.isZero()
         ? null
         : (reads, epoch) -> {
-          var _ = epoch.awaitsLook(reads, limit);
+          var _ = epoch.awaitsLook(reads, limit, false);
           Reads.checkStaleness(reads, epoch, limit);
         };
   }

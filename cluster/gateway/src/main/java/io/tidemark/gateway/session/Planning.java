@@ -136,6 +136,11 @@ public final class Planning implements AutoCloseable {
     if (mayTakeLaterEpoch() && (awaitsTables() || awaitsAlignment())) {
       return false;
     }
+    if (awaitsLookAtItsEpoch()) {
+      polls++;
+      session.waiter().pause(TableWaits.POLL);
+      return false;
+    }
     lockedNanos = OptionalLong.empty();
     if (arguments != null && !requireNonNull(plan).isCompletedExceptionally()) {
       List<@Nullable String> texts = new ArrayList<>();
@@ -225,6 +230,16 @@ public final class Planning implements AutoCloseable {
         && (!snapshot().errors().isEmpty() || joinsAligningSources() || awaitsLook())
         && session.transaction().snapshot() == null
         && session.variables().current().readEpoch().isEmpty();
+  }
+
+  /** A transaction keeps its epoch, but a look may show that this lacks no file. */
+  private boolean awaitsLookAtItsEpoch() {
+    return runs
+        && snapshot != null
+        && session.transaction().snapshot() != null
+        && !requireNonNull(plan).isCompletedExceptionally()
+        && !last(polls, TableWaits.LONGEST_FORESIGHT)
+        && awaitsLook();
   }
 
   private boolean awaitsLook() {

@@ -74,9 +74,14 @@ public final class TableWaits {
     return snapshot.skewAmong(readsOf(plan, snapshot)).filter(snapshot::endsSoon).isPresent();
   }
 
-  /** Returns whether a statement would pass its limit of staleness after a look for new files. */
+  /**
+   * Returns whether a statement would pass its limit of staleness after a look for new files. A
+   * subscription must also last until the next.
+   */
   public static boolean awaitsLook(Plan plan, Snapshot snapshot, Duration maxStaleness) {
-    return !maxStaleness.isZero() && snapshot.awaitsLook(readsOf(plan, snapshot), maxStaleness);
+    return !maxStaleness.isZero()
+        && snapshot.awaitsLook(
+            readsOf(plan, snapshot), maxStaleness, plan.statement() instanceof Statement.Subscribe);
   }
 
   /** The epoch does not have the tables that the transaction has made. */

@@ -127,7 +127,7 @@ final class SourceReading implements AutoCloseable {
     stream = catalog.stream(stream.id());
     Relation.Source source = stream.source();
     Map<RelationId, WantedColumns> columns = new HashMap<>();
-    stream.relations().forEach(each -> columns.put(each.id(), wanted.apply(each.id())));
+    stream.relations().forEach(each -> columns.put(each.id(), wanted.apply(each.id()).live()));
     live.connectAs(stream);
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.orders(), rewinds);
     live.endAt(feed.ends());
@@ -163,6 +163,8 @@ final class SourceReading implements AutoCloseable {
     if (!feed.distinctReplays().isEmpty()) {
       Map<Integer, Long> fed = live.positions();
       fed.keySet().retainAll(before);
+      Map<RelationId, WantedColumns> replayed = new HashMap<>();
+      columns.keySet().forEach(each -> replayed.put(each, wanted.apply(each).replayed()));
       replays.open(
           feed.replays(),
           partitions,
@@ -179,7 +181,7 @@ final class SourceReading implements AutoCloseable {
             cursor.needsAllBefore(replay.wholeBefore());
             cursor.leaveOut(gapsOf(replay.view(), catalog));
 
-            cursor.assign(feed.identity(), columns, partitions, starts, ReaderOrders.NONE, false);
+            cursor.assign(feed.identity(), replayed, partitions, starts, ReaderOrders.NONE, false);
           });
       levelWatermarks();
       joinLevelReplays();

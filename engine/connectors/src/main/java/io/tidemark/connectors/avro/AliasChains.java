@@ -77,6 +77,10 @@ final class AliasChains {
 
   /** Returns the records whose fields may feed columns. */
   List<Schema> rowsOf(Schema value) {
+    return rowsOf(value, debezium);
+  }
+
+  static List<Schema> rowsOf(Schema value, boolean debezium) {
     return recordsOf(value)
         .flatMap(record ->
             debezium

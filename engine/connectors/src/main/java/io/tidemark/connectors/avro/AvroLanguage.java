@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.decoding.Contents;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.LateRenames;
@@ -29,6 +30,14 @@ public record AvroLanguage(
   @Override
   public Map<String, List<FieldHistory>> rowsOf(AvroSchema schema, boolean withParts) {
     return schema.rows();
+  }
+
+  @Override
+  public Contents contentsOf(AvroSchema schema, String row) {
+    return new AvroContents(
+        AliasChains.rowsOf(schema.root(), debezium).stream()
+            .filter(record -> record.getFullName().equals(row))
+            .toList());
   }
 
   @Override

@@ -1,27 +1,32 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.ReadFields;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Column;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Stops a source where a schema of Kafka Connect's looks as if a field had been renamed: it lacks a
- * column that a view reads, and has a field without a column. No registry tells what came before.
+ * Stops a reader where a schema of Kafka Connect's looks as if a field had been renamed: it lacks
+ * one that a view reads, beside one that nothing takes. No registry tells what came before.
  */
 final class ConnectFields {
   private final List<Column> columns;
   private final ColumnNames names;
   private final DecodingRules rules;
-  private final BitSet needed;
+  private final ReadFields read;
+
+  /** The columns that the source was created with, outside its key. */
+  private final List<String> original;
 
   /** How the last events began that had no such schema, up to its end. The newest first. */
   private final Deque<byte[]> sound = new ArrayDeque<>();
@@ -32,21 +37,18 @@ final class ConnectFields {
     this.columns = columns;
     this.names = names;
     this.rules = rules;
-    needed = wanted.columns().get(0, columns.size());
-    wanted.paths().forEach(path -> needed.set(path.column()));
-    for (int i = 0; i < columns.size(); i++) {
-      String name = columns.get(i).name();
-      if (names.isAdded(i)
-          || rules.keyColumns().contains(name)
-          || rules.missingFields().accepts(name)) {
-        needed.clear(i);
-      }
-    }
+    read = new ReadFields(columns, wanted.fields(), rules.missingFields());
+    original =
+        columns.stream()
+            .limit(names.firstAdded())
+            .map(Column::name)
+            .filter(name -> !rules.keyColumns().contains(name))
+            .toList();
   }
 
   /** Returns why the source must stop before an event, or else null. */
   @Nullable String reasonToStop(byte[] bytes, int from, int end) {
-    if (needed.isEmpty() || !ConnectJson.mayWrap(bytes, from, end)) {
+    if (read.columns().isEmpty() || !ConnectJson.mayWrap(bytes, from, end)) {
       return null;
     }
     for (byte[] start : sound) {
@@ -62,7 +64,9 @@ final class ConnectFields {
         || schema.end - schema.from > ConnectJson.MAX_SCHEMA_BYTES) {
       return null;
     }
-    String reason = judge(ConnectJson.rowOf(schema.tree(), rules));
+    JsonNode event = schema.tree();
+    JsonNode row = ConnectJson.rowOf(event, rules);
+    String reason = rules.debezium() && row.equals(event) ? null : judge(row);
     if (reason == null && schema.end - from <= ConnectJson.MAX_SCHEMA_BYTES) {
       if (sound.size() == ConnectJson.MAX_SCHEMAS) {
         sound.removeLast();
@@ -73,28 +77,47 @@ final class ConnectFields {
   }
 
   private @Nullable String judge(JsonNode row) {
-    BitSet filled = new BitSet();
+    Set<String> filled = new HashSet<>();
     List<String> spare = new ArrayList<>();
-    for (JsonNode field : row.path("fields")) {
-      String name = field.path("field").asString("");
-      int column = names.find(name).column();
-      if (column >= 0) {
-        filled.set(column);
-      } else if (!name.startsWith("__")) {
-        spare.add(name);
-      }
-    }
+    List<String> inner = new ArrayList<>();
+    new ConnectContents(row)
+        .fields()
+        .forEach((name, contents) -> {
+          int column = names.find(name).column();
+          if (column >= 0) {
+            filled.add(columns.get(column).name());
+            inner.addAll(read.lackedInside(columns.get(column).name(), contents));
+          } else if (!name.startsWith("__")) {
+            spare.add(Wrappers.quoted(name));
+          }
+        });
     List<String> lacking =
-        needed.stream().filter(i -> !filled.get(i)).mapToObj(i -> columns.get(i).name()).toList();
-    // What fills no column is no row, or is the row of a source that takes the wrapper's own
-    // fields.
-    return lacking.isEmpty() || spare.isEmpty() || filled.isEmpty()
+        original.stream()
+            .filter(column -> read.columns().contains(column) && !filled.contains(column))
+            .toList();
+    if (!lacking.isEmpty() && !spare.isEmpty() && !(filled.isEmpty() && isRejected(row))) {
+      return describe(
+          lacking,
+          "has no column for %s. If one of those has taken its place, first add a column for it, and have the views read both"
+              .formatted(String.join(", ", spare)));
+    }
+    return inner.isEmpty()
         ? null
-        : ("has a schema that lacks \"%s\", and has a field %s without a column. If that has taken its place,"
-                + " add a column for it, and have the views read both. To go on with NULL for what is lacking, %s")
-            .formatted(
-                String.join("\", \"", lacking),
-                Wrappers.quoted(spare.getLast()),
-                rules.missingFields().wayOnWithout(lacking));
+        : describe(
+            inner,
+            "has a field there that no view reads. If that has taken its place, first have the views read both");
+  }
+
+  /** An event that fills no column is no row, unless it leaves out a source's only one. */
+  private boolean isRejected(JsonNode row) {
+    return original.size() > 1
+        || row.findValues("field").stream()
+            .anyMatch(name -> names.find(name.asString("")).column() >= 0);
+  }
+
+  private String describe(List<String> lacking, String sign) {
+    return "has a schema that lacks \"%s\", and %s. Either way, to go on with NULL for what is lacking, %s"
+        .formatted(
+            String.join("\", \"", lacking), sign, rules.missingFields().wayOnWithout(lacking));
   }
 }

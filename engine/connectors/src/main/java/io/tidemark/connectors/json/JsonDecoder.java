@@ -158,7 +158,16 @@ public final class JsonDecoder {
   /** Returns why the source must stop before an event, or else null. */
   public @Nullable String reasonToStop(byte[] bytes, int from, int end) {
     String reason = wrapped.reasonToStop(bytes, from, end);
-    reason = reason != null ? reason : whyFieldsHaveGone(bytes, from, end);
+    return ifWrapped(
+        reason != null ? reason : whyFieldsHaveGone(bytes, from, end), bytes, from, end);
+  }
+
+  /** Does the same for a replay of an event that the source has accepted. */
+  public @Nullable String reasonToStopReplay(byte[] bytes, int from, int end) {
+    return ifWrapped(whyFieldsHaveGone(bytes, from, end), bytes, from, end);
+  }
+
+  private @Nullable String ifWrapped(@Nullable String reason, byte[] bytes, int from, int end) {
     int start = RegistryHeader.skip(bytes, from, end);
     return reason == null || scan(bytes, start, end) != null || wrapperIn(bytes, start, end) == null
         ? null

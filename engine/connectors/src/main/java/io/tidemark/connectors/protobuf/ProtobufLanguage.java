@@ -1,5 +1,6 @@
 package io.tidemark.connectors.protobuf;
 
+import io.tidemark.connectors.decoding.Contents;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import java.util.HashMap;
@@ -26,6 +27,11 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
           .retainAll(likelyRows(schema, new MessageVersions(List.of(schema.text))).toList());
     }
     return rows;
+  }
+
+  @Override
+  public Contents contentsOf(ProtoSchema schema, String row) {
+    return new ProtoContents(schema.messages.get(row), Map.of(), null);
   }
 
   /** Messages that refer to each other are all parts. */

@@ -56,8 +56,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
       if (schema.reasonToStop() != null) {
         return schema.reasonToStop();
       }
-      Map<String, String> losses = schemas.lossesIn(value);
-      String loss = losses.isEmpty() ? null : losses.get(schema.typeOf(record.bytes, value));
+      String loss = lossIn(record, value);
       if (loss != null) {
         return loss;
       }
@@ -73,15 +72,22 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
     }
   }
 
-  /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
+  private @Nullable String lossIn(RawRecord record, Framed value) throws UnreadableRecord {
+    Map<String, String> losses = schemas.lossesIn(value);
+    return losses.isEmpty() ? null : losses.get(schemas.of(value).typeOf(record.bytes, value));
+  }
+
+  /** Upserts are read again only for their keys. */
   @Override
   public @Nullable String reasonToStopReplay(RawRecord record) {
     Framed value = isOfEvents ? valueOf(record) : null;
+    if (value == null) {
+      return null;
+    }
     try {
-      return value != null && schemas.of(value).isInDoubt()
-          ? schemas.of(value).reasonToStop()
-          : null;
-    } catch (UnreadableRecord _) {
+      AvroSchema schema = schemas.of(value);
+      return schema.isInDoubt() ? schema.reasonToStop() : lossIn(record, value);
+    } catch (UnreadableRecord | IllegalArgumentException _) {
       return null;
     }
   }

@@ -66,25 +66,20 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     }
   }
 
-  /** A later schema can put a field in doubt. */
   @Override
   public @Nullable String reasonToStopReplay(RawRecord record) {
-    return reasonToStop(record, false);
+    return reasonToStop(record);
   }
 
   @Override
   public @Nullable String reasonToStop(RawRecord record) {
-    return reasonToStop(record, true);
-  }
-
-  private @Nullable String reasonToStop(RawRecord record, boolean isLive) {
     if (isLikeLast(record)) {
       return null;
     }
     try {
       Message message = messageOf(record);
       String doubt = judge.reasonToStop(message);
-      return doubt != null || !isLive
+      return doubt != null
           ? doubt
           : schemas
               .lossesIn(requireNonNull(RewritingDecoder.valueOf(record)))

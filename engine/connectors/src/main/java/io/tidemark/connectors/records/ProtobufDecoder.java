@@ -43,10 +43,10 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
     text.addKey(Message.of(schemas.of(key), record.bytes, key, null), record.bytes);
   }
 
-  /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
+  /** Upserts are read again only for their keys. */
   @Override
   public @Nullable String reasonToStopReplay(RawRecord record) {
-    return judge.isOfEvents() ? doubtAbout(record, messageOf(record)) : null;
+    return judge.isOfEvents() ? reasonToStop(record) : null;
   }
 
   @Override

@@ -31,7 +31,10 @@ public interface RecordDecoder {
     return null;
   }
 
-  /** Returns why a replay must stop before a record that its source has accepted, or else null. */
+  /**
+   * Returns why a replay must stop before a record that its source has accepted, or else null. A
+   * later schema can put a field in doubt, and a new view can read one that has gone.
+   */
   default @Nullable String reasonToStopReplay(RawRecord record) {
     return null;
   }
@@ -112,6 +115,12 @@ public interface RecordDecoder {
                   record.bytes, record.valueStart, end, UpsertDecoder.headersOf(record))
               : null;
       return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
+    }
+
+    @Override
+    public @Nullable String reasonToStopReplay(RawRecord record) {
+      return values.reasonToStopReplay(
+          record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }
 
     @Override

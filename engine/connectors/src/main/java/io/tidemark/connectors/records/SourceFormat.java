@@ -10,6 +10,7 @@ import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.decoding.ReadFields;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.HiddenDefaults;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -41,6 +42,7 @@ import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.plan.source.WantedColumns.Field;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
@@ -235,6 +237,22 @@ public final class SourceFormat {
     return new UnfilledNotes(namesOf(wanted));
   }
 
+  private ReadFields readOf(WantedColumns wanted) {
+    return new ReadFields(
+        fields.stream().map(columns::get).toList(),
+        amongFields(
+            primaryKey.isEmpty() ? wanted.fields() : WantedColumns.whole(filledFor(wanted))),
+        parser.rules().missingFields());
+  }
+
+  /** Keeps those that come from a record's value, and counts only such columns. */
+  private Set<Field> amongFields(Set<Field> read) {
+    return read.stream()
+        .filter(field -> fields.contains(field.column()))
+        .map(field -> new Field(fields.indexOf(field.column()), field.names()))
+        .collect(Collectors.toSet());
+  }
+
   private Set<String> namesOf(WantedColumns wanted) {
     return IntStream.concat(
             filledFor(wanted).stream(),
@@ -245,7 +263,8 @@ public final class SourceFormat {
   }
 
   public Decoders decoders(WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
-    BiFunction<WantedColumns, ValueParser, RecordDecoder> maker = maker(unfilled, clock);
+    BiFunction<WantedColumns, ValueParser, RecordDecoder> maker =
+        maker(readOf(wanted), unfilled, clock);
     Set<String> used = namesOf(wanted);
     ValueProbe.Risks risks =
         ValueProbe.Risks.of(
@@ -287,7 +306,7 @@ public final class SourceFormat {
   }
 
   private BiFunction<WantedColumns, ValueParser, RecordDecoder> maker(
-      UnfilledNotes unfilled, Clock clock) {
+      ReadFields needed, UnfilledNotes unfilled, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
     if (registry == null) {
       return (wanted, values) -> withParts(ofJson(read, wanted, values), values);
@@ -298,7 +317,8 @@ public final class SourceFormat {
         key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
     boolean framedKeys = framedPrimaryKey || framedKeyColumn;
     if (isProtobuf) {
-      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames, unfilled);
+      var lookups =
+          new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames, unfilled, needed);
       return (wanted, values) -> {
         MessageJudge judge = new MessageJudge(read, primaryKey, values, aliases, renames);
         return withParts(
@@ -325,7 +345,8 @@ public final class SourceFormat {
             clock,
             new AvroLanguage(aliases, renames, debezium, knowsAllRenames),
             renames,
-            unfilled);
+            unfilled,
+            needed);
     return (wanted, values) ->
         withParts(
             new AvroDecoder(
@@ -370,7 +391,11 @@ public final class SourceFormat {
                 new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
             .toList();
     return new RecordDecoder.Appending(
-        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), values),
+        new JsonDecoder(
+            read,
+            new WantedColumns(wantedFields, paths, amongFields(wanted.fields()), Set.of()),
+            List.of(),
+            values),
         registry == null && values.rules().onDefault() != OnDoubt.ACCEPT
             ? new HiddenDefaults(read, values.rules())
             : null);

@@ -146,7 +146,10 @@ final class FilledColumns<S> {
     }
 
     Map<String, List<FieldHistory>> rowsOf(List<String> texts, boolean withParts) {
-      return language.rowsOf(subject, texts, withParts);
+      return subject
+          .parseIfRight(texts)
+          .map(schema -> language.rowsOf(schema, withParts))
+          .orElse(Map.of());
     }
   }
 }

@@ -68,6 +68,10 @@ public final class LateRenames {
         .flatMap(names -> columnsWithout(names, ofKey));
   }
 
+  boolean hasSpareField(List<FieldHistory> fields) {
+    return fields.stream().anyMatch(field -> columnsOf(field, known).findAny().isEmpty());
+  }
+
   /** Returns the value's columns that none of a row's fields fills. */
   Stream<String> unfilledBy(List<FieldHistory> fields) {
     return unfilledWith(known, fields);
@@ -121,6 +125,11 @@ public final class LateRenames {
   /** Words the statements that add some entries to the option, and resume the source. */
   String wayOnWith(List<Alias> more) {
     return WayOn.bySetting(ColumnAliases.OPTION, known.optionWith(more));
+  }
+
+  /** Words those with which it goes on without some fields. */
+  String wayOnWithout(List<String> names) {
+    return missing.wayOnWithout(names);
   }
 
   /** Returns whether the option names any field for a column. */
@@ -189,11 +198,10 @@ public final class LateRenames {
                 wayOnWith(open.keySet().stream().map(each -> new Alias(each, each)).toList())));
   }
 
-  /** Returns those of some columns that a row lacks, unless an option says that it may. */
+  /** Returns those of some columns that a row lacks, unless its aliases say that it may. */
   List<String> unexcusedIn(List<FieldHistory> fields, Set<String> wanted) {
     return unfilledBy(fields)
-        .filter(
-            column -> wanted.contains(column) && !missing.accepts(column) && !known.settle(column))
+        .filter(column -> wanted.contains(column) && !known.settle(column))
         .toList();
   }
 

@@ -1,7 +1,9 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.connectors.decoding.Contents;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** How the schemas of one format are read. */
@@ -12,17 +14,8 @@ public interface SchemaLanguage<S> {
   /** Returns the fields of each type that a schema's rows may have, by its full name. */
   Map<String, List<FieldHistory>> rowsOf(S schema, boolean withParts);
 
-  /**
-   * Does the same for a schema's texts. One that is wrong has none, since its records are rejected.
-   */
-  default Map<String, List<FieldHistory>> rowsOf(
-      Subject<S> subject, List<String> texts, boolean withParts) {
-    try {
-      return rowsOf(subject.parse(texts), withParts);
-    } catch (RuntimeException | StackOverflowError _) {
-      return Map.of();
-    }
-  }
+  /** Returns the names in one of those types. */
+  Contents contentsOf(S schema, String row);
 
   /** Reads the versions of a subject. It leaves out those that are wrong. */
   Subject<S> subject(Versions versions, boolean ofKey);
@@ -45,6 +38,15 @@ public interface SchemaLanguage<S> {
      * @param texts the schema's text, after those of all the schemas that it refers to
      */
     S parse(List<String> texts);
+
+    /** Gives nothing for a schema that is wrong, since its records are rejected. */
+    default Optional<S> parseIfRight(List<String> texts) {
+      try {
+        return Optional.of(parse(texts));
+      } catch (RuntimeException | StackOverflowError _) {
+        return Optional.empty();
+      }
+    }
 
     /**
      * Returns, for each type of row in a schema that it has parsed, its fields' names in all

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.connectors.decoding.ReadFields;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +39,7 @@ public final class SchemaLookups<S> {
   private final Map<String, SubjectWatch<S>> subjects = new ConcurrentHashMap<>();
   private final LateRenames renames;
   private final UnfilledNotes unfilled;
+  private final LostFields<S> lost;
   private final SchemaRegistry registry;
   private final Clock clock;
   final SchemaLanguage<S> language;
@@ -54,7 +55,9 @@ public final class SchemaLookups<S> {
       Clock clock,
       SchemaLanguage<S> language,
       LateRenames renames,
-      UnfilledNotes unfilled) {
+      UnfilledNotes unfilled,
+      ReadFields read) {
+    lost = new LostFields<>(language, renames, read);
     this.renames = renames;
     this.unfilled = unfilled;
     this.language = language;
@@ -127,7 +130,9 @@ public final class SchemaLookups<S> {
    *
    * @param openColumns those that only a rename which is not known could fill. The schema's records
    *     then need a recent answer. Others go on while the registry is down.
-   * @param lossByRow why the source must stop before a value of some of its types
+   * @param unjudged the columns that may have lost something, while the registry has failed to list
+   *     the subject ever since the schema came. Its records wait.
+   * @param lossByRow why a reader must stop before a value of some of its types
    * @param unfilledByRow for each type of which a value has been read
    * @param leftUnfilled whether any of those lacks a column, which a new alias could fill
    */
@@ -137,12 +142,21 @@ public final class SchemaLookups<S> {
       SubjectWatch<S> watch,
       SubjectWatch.Heard<S> heard,
       List<String> openColumns,
+      List<String> unjudged,
       Map<String, String> lossByRow,
       Map<String, List<UnfilledColumn>> unfilledByRow,
       AtomicBoolean leftUnfilled) {
     Lease<S> confirmedBy(SubjectWatch.Heard<S> later) {
       return new Lease<>(
-          schema, texts, watch, later, openColumns, lossByRow, unfilledByRow, leftUnfilled);
+          schema,
+          texts,
+          watch,
+          later,
+          openColumns,
+          later.trouble() == null ? List.of() : unjudged,
+          lossByRow,
+          unfilledByRow,
+          leftUnfilled);
     }
 
     boolean isCurrent() {
@@ -179,7 +193,10 @@ public final class SchemaLookups<S> {
               watch,
               heard,
               open,
-              id.ofKey() ? Map.of() : lossesIn(schema, texts, heard),
+              id.ofKey() || heard.trouble() == null || heard.lists(texts.inOrder())
+                  ? List.of()
+                  : lost.inQuestion(schema),
+              id.ofKey() ? Map.of() : lost.in(schema, texts.inOrder(), heard),
               new ConcurrentHashMap<>(),
               new AtomicBoolean()),
           null);
@@ -188,26 +205,6 @@ public final class SchemaLookups<S> {
     } catch (StackOverflowError _) {
       return new Answer<>(null, "is nested too deeply");
     }
-  }
-
-  /** Finds the types that have lost the field of a wanted column since an earlier version. */
-  private Map<String, String> lossesIn(
-      S schema, SchemaSearch.Texts texts, SubjectWatch.Heard<S> heard) {
-    Map<String, List<FieldHistory>> lacking = new HashMap<>(language.rowsOf(schema, true));
-    lacking.values().removeIf(fields -> renames.unexcusedIn(fields, unfilled.wanted).isEmpty());
-    Map<String, String> losses = new HashMap<>();
-    for (List<String> version :
-        lacking.isEmpty() ? List.<List<String>>of() : heard.before(texts.inOrder())) {
-      Map<String, List<FieldHistory>> earlier = language.rowsOf(heard.subject(), version, true);
-      lacking.forEach((row, fields) -> {
-        if (earlier.containsKey(row)) {
-          renames
-              .lossSince(earlier.get(row), fields, unfilled.wanted)
-              .ifPresent(loss -> losses.putIfAbsent(row, loss));
-        }
-      });
-    }
-    return losses;
   }
 
   private final class Entry {
@@ -289,6 +286,10 @@ public final class SchemaLookups<S> {
       }
       if (lease != null && !lease.openColumns.isEmpty() && lease.heard.trouble() != null) {
         trouble = waitFor(lease.openColumns.getFirst(), lease.heard.trouble());
+      } else if (lease != null && !lease.unjudged.isEmpty()) {
+        trouble =
+            "it waits to hear whether schema %s lacks a field that an earlier one has, and %s. To go on unchecked, %s"
+                .formatted(id, lease.heard.trouble(), renames.wayOnWithout(lease.unjudged));
       } else if (lease != null && !id.ofKey() && lease.heard.lacks(lease.texts.inOrder())) {
         // Producers may name their subjects in another way, or a proxy may hide this one.
         String cause = "the registry does not list it in the subject " + lease.texts.subject();

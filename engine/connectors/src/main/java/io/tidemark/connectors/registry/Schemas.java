@@ -89,7 +89,7 @@ public final class Schemas<S> {
   }
 
   /**
-   * Returns why a source must stop before a value of some of a settled schema's types, by their
+   * Returns why a reader must stop before a value of some of a settled schema's types, by their
    * names. Mostly there are none.
    */
   public Map<String, String> lossesIn(Framed value) {

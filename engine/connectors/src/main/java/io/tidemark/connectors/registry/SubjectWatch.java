@@ -4,7 +4,10 @@ import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.runtime.Clock;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -16,24 +19,50 @@ final class SubjectWatch<S> {
    * @param edition how often the subject had changed
    * @param trouble why there was no answer, so that the subject is as it was last heard, or null
    * @param versions those that the registry last gave, or null if it has never answered
+   * @param parsed those of them that have been needed. One that is wrong is empty.
    */
   record Heard<S>(
       Subject<S> subject,
       int edition,
       long nanos,
       @Nullable String trouble,
-      @Nullable Versions versions) {
-    /** Returns the versions that came before a schema, the newest first. */
-    List<List<String>> before(List<String> texts) {
-      List<List<String>> all = versions == null ? List.of() : versions.texts();
-      int own = all.stream().map(List::getLast).toList().indexOf(texts.getLast());
-      return all.subList(0, Math.max(0, own)).reversed();
+      @Nullable Versions versions,
+      Map<List<String>, Optional<S>> parsed) {
+    /** Returns the versions before a schema, the newest first. That is all if it is not listed. */
+    List<S> before(List<String> texts) {
+      return parse(all().subList(0, placeOf(texts)).reversed());
+    }
+
+    List<S> after(List<String> texts) {
+      return parse(all().stream().skip(placeOf(texts) + 1L).toList());
     }
 
     /** Returns whether the registry has said that a schema is none of the subject's. */
     boolean lacks(List<String> texts) {
-      return versions != null
-          && versions.texts().stream().noneMatch(each -> each.getLast().equals(texts.getLast()));
+      return versions != null && !lists(texts);
+    }
+
+    boolean lists(List<String> texts) {
+      return placeOf(texts) < all().size();
+    }
+
+    private List<List<String>> all() {
+      return versions == null ? List.of() : versions.texts();
+    }
+
+    /** Versions that differ only in what they refer to have the same text of their own. */
+    private int placeOf(List<String> texts) {
+      int place = all().indexOf(texts);
+      if (place < 0) {
+        place = all().stream().map(List::getLast).toList().indexOf(texts.getLast());
+      }
+      return place < 0 ? all().size() : place;
+    }
+
+    private List<S> parse(List<List<String>> some) {
+      return some.stream()
+          .flatMap(texts -> parsed.computeIfAbsent(texts, subject::parseIfRight).stream())
+          .toList();
     }
   }
 
@@ -45,6 +74,7 @@ final class SubjectWatch<S> {
   private @Nullable Versions known;
   private Subject<S> subject;
   private @Nullable Heard<S> last;
+  private Map<List<String>, Optional<S>> parsed = new ConcurrentHashMap<>();
   private volatile int edition;
 
   SubjectWatch(
@@ -78,12 +108,13 @@ final class SubjectWatch<S> {
       if (!answer.equals(known)) {
         known = answer;
         subject = language.subject(answer, ofKey);
+        parsed = new ConcurrentHashMap<>();
         edition = before + 1;
       }
     } catch (CompletionException | IllegalStateException | JacksonException e) {
       trouble = registry.trouble(e);
     }
-    last = new Heard<>(subject, edition, clock.nanos(), trouble, known);
+    last = new Heard<>(subject, edition, clock.nanos(), trouble, known, parsed);
     return last;
   }
 }

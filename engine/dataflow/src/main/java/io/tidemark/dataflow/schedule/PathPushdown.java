@@ -2,6 +2,7 @@ package io.tidemark.dataflow.schedule;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.source.WantedColumns.Field;
 import io.tidemark.plan.source.WantedColumns.Path;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;
@@ -38,6 +39,23 @@ final class PathPushdown {
       Stream.concat(first.conditions().stream(), first.outputs().stream()).forEach(this::collect);
     }
     paths.removeIf(path -> whole.get(path.column()));
+  }
+
+  /** Returns what a pipeline reads of its input, as narrowly as its constant paths show. */
+  static Stream<Field> fieldsRead(Pipeline pipeline) {
+    Pipeline.Step first = pipeline.steps().getFirst();
+    return Stream.concat(first.conditions().stream(), first.outputs().stream())
+        .flatMap(PathPushdown::fieldsIn);
+  }
+
+  private static Stream<Field> fieldsIn(Expr expr) {
+    Path path = pathOf(expr);
+    if (path != null) {
+      return Stream.of(new Field(path.column(), path.names()));
+    }
+    return expr instanceof Expr.ColumnRef(int column, _)
+        ? Stream.of(new Field(column, List.of()))
+        : expr.children().stream().flatMap(PathPushdown::fieldsIn);
   }
 
   List<Path> paths() {

@@ -17,15 +17,18 @@ import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.plan.source.WantedColumns.Field;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -411,7 +414,19 @@ public final class StageSchedule {
   /** Returns those columns, and the paths into them that the source's reader decodes. */
   public WantedColumns wanted(RelationId source) {
     PathPushdown pushdown = pushdowns.get(new Edge.Events(source));
-    return new WantedColumns(columnsRead(source), pushdown == null ? List.of() : pushdown.paths());
+    Set<Field> fields = new HashSet<>();
+    Set<Field> ofBuilds = new HashSet<>();
+    for (Route route : routesFrom(new Edge.Events(source))) {
+      List<Field> read = PathPushdown.fieldsRead(route.edge().pipeline()).toList();
+      fields.addAll(read);
+      if (relationOf(route.task().view()).building()) {
+        ofBuilds.addAll(read);
+      }
+    }
+    Optional.ofNullable(graphs.watermarkOf(source))
+        .ifPresent(watermark -> fields.add(new Field(watermark.column(), List.of())));
+    return new WantedColumns(
+        columnsRead(source), pushdown == null ? List.of() : pushdown.paths(), fields, ofBuilds);
   }
 
   /** Returns the ids that a view has had, its present one first. */

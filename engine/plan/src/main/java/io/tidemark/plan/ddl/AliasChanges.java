@@ -3,6 +3,7 @@ package io.tidemark.plan.ddl;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.types.Column;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,8 +25,21 @@ final class AliasChanges {
         before.columns().stream()
             .map(Column::name)
             .filter(column -> !fieldsFor(column, before).equals(fieldsFor(column, after)))
+            .filter(column -> !isLeftToReview(column, before))
             .map(column -> Defect.ofChangedField(before.name(), column));
     return after.withDefects(Stream.concat(before.defects().stream(), marks).distinct().toList());
+  }
+
+  /**
+   * A first alias changes only rows that had no field for the column. Where those were noted, the
+   * review of the source's schemas marks it just if there were any.
+   */
+  private static boolean isLeftToReview(String column, Relation.Source before) {
+    return DecodingVersion.of(before.options()).notesUnfilledColumns()
+        && fieldsFor(column, before).isEmpty()
+        && before.columns().stream()
+            .limit(before.columns().size() - before.addedValues().size())
+            .anyMatch(each -> each.name().equals(column));
   }
 
   /** A column's own name changes no reading. */

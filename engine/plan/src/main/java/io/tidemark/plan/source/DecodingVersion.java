@@ -91,6 +91,11 @@ public enum DecodingVersion {
     return isSince(V6);
   }
 
+  /** Returns whether each {@link UnfilledColumn} has been noted from its first event on. */
+  public boolean notesUnfilledColumns() {
+    return isSince(V6);
+  }
+
   private boolean isSince(DecodingVersion first) {
     return compareTo(first) >= 0;
   }

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A schema registry that resolves no references, and has troubles that pass. */
@@ -157,6 +159,55 @@ class RegistryTroubleTest {
     run(sql, "ALTER SOURCE waiting SET (unknown_schema = 'reject')");
     run(sql, "SELECT wait_for_offset('waiting', 0, 1)");
     assertThat(rejected("waiting")).containsExactly("schema 12 is not in the registry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFieldDoesNotGoUnseenWhileItsSubjectFailsOrTrails(boolean fails) throws Exception {
+    String name = fails ? "failing" : "lagging";
+    String versions = "/subjects/" + name + "-value/versions";
+    Answer renamed = entry(NUMBERED.replace("\"n\"", "\"m\""));
+    answers.put("/schemas/ids/50", entry(NUMBERED));
+    answers.put("/schemas/ids/51", renamed);
+    answers.put(versions, new Answer(200, List.of(1)));
+    answers.put(versions + "/1", entry(NUMBERED));
+    answers.put(versions + "/latest", entry(NUMBERED));
+    create(name, "n INT");
+    send(name, 50, 2);
+    await(sql, "TABLE all_" + name, "1");
+
+    String hasError = "SELECT count(*) FROM tidemark.sources WHERE name = '%s' AND error LIKE '%s'";
+    if (fails) {
+      answers.put(versions + "/latest", new Answer(500, Map.of()));
+    }
+    send(name, 51, 4);
+    if (fails) {
+      await(sql, hasError.formatted(name, "%waits to hear whether schema 51 lacks%"), "1");
+      answers.put(versions + "/2", renamed);
+      answers.put(versions, new Answer(200, List.of(1, 2)));
+      answers.put(versions + "/latest", renamed);
+    }
+    await(sql, hasError.formatted(name, "%offset 1 lacks \"n\"%aliases = ''n = m''%"), "1");
+    run(sql, "ALTER SOURCE %1$s SET (aliases = 'n = m'); ALTER SOURCE %1$s RESUME".formatted(name));
+    await(sql, "SELECT sum(n) FROM all_" + name, "3");
+    run(sql, "DROP SOURCE " + name + " CASCADE");
+  }
+
+  @Test
+  void aSourceThatWaitsForItsSubjectGoesOnAsAdvised() throws Exception {
+    answers.put(
+        "/schemas/ids/60",
+        entry(NUMBERED.replace("\"int\"", NUMBERED.replace("\"r\"", "\"inner\""))));
+    answers.put("/subjects/unlisted-value/versions/latest", new Answer(500, Map.of()));
+    create("unlisted", "n JSONB");
+    send("unlisted", 60, 2);
+    await(
+        sql,
+        "SELECT count(*) FROM tidemark.sources WHERE error LIKE '%unchecked%unlisted SET (missing_fields = ''n'')%'",
+        "1");
+    run(sql, "ALTER SOURCE unlisted SET (missing_fields = 'n'); ALTER SOURCE unlisted RESUME");
+    await(sql, "SELECT n ->> 'n' FROM all_unlisted", "1");
+    run(sql, "DROP SOURCE unlisted CASCADE");
   }
 
   @Test

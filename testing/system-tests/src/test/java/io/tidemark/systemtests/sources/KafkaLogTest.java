@@ -280,6 +280,30 @@ class KafkaLogTest extends TwoBrokers {
     site.run("ALTER SOURCE robbed RESUME");
     await(() -> site.source("state", "robbed"), "stopped");
     assertThat(site.source("error", "robbed")).contains("lacks 2 of the stored keys", "(e)");
+
+    // The acceptance is for those rows, and not for a later one of the same key and value.
+    site.run("ALTER SOURCE robbed RESUME WITH (history = 'available')");
+    site.await("TABLE robbed_rows", "a,b,c,d,e,f");
+    pause("robbed");
+    long passed = Files.size(segment);
+    put("robbed", "g", 8);
+    put("robbed", "g", 9);
+    hideBatch(segment, passed);
+    site.run("ALTER SOURCE robbed RESUME");
+    site.await("TABLE robbed_rows", "a,b,c,d,e,f,g");
+    long again = Files.size(segment);
+    put("robbed", "e", 6);
+    put("robbed", "h", 10);
+    site.await("TABLE robbed_rows", "a,b,c,d,e,f,g,h");
+    pause("robbed");
+    long secondDelete = Files.size(segment);
+    put("robbed", "e", null);
+    put("robbed", "i", 11);
+    hideBatch(segment, again);
+    hideBatch(segment, secondDelete);
+    site.run("ALTER SOURCE robbed RESUME");
+    await(() -> site.source("state", "robbed"), "stopped");
+    assertThat(site.source("error", "robbed")).contains("lacks 2 of the stored keys", "(e)");
   }
 
   /** The reader waits at the first gap, and passes the second, which has come behind its survey. */

@@ -145,6 +145,25 @@ class SourceContractTest {
   }
 
   @Test
+  void aLookKeepsATransactionsEpochFreshUntilAFileComes() throws Exception {
+    Path folder = folder("still");
+    Path next = export(2);
+    site.run("SET max_staleness = '2s'");
+    site.run("BEGIN");
+    try {
+      site.run("SELECT count(*) FROM tidemark.sources");
+      Thread.sleep(2100);
+      assertThat(site.query("TABLE still_total")).isEqualTo("1");
+      Files.move(next, folder.resolve("2.parquet"));
+      Thread.sleep(2100);
+      assertThat(site.query("TABLE still_total")).isEqualTo(REFUSED);
+    } finally {
+      site.run("ROLLBACK");
+      site.run("RESET max_staleness");
+    }
+  }
+
+  @Test
   void aViewFailsWhereItWouldWaitForAFileThatHasGone() throws Exception {
     Path folder = folder("holed");
     site.run("ALTER SOURCE holed PAUSE");
