@@ -126,7 +126,7 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
       assertThatThrownBy(() -> positionOf(sink, slice))
           .hasMessageContaining("another writer's record follows its own, at offset 2")
           .hasMessageEndingWith(
-              "ALTER SINK forgotten SET (shared_topic = true); ALTER SINK forgotten RESUME");
+              "ALTER SINK <name> SET (shared_topic = true); ALTER SINK <name> RESUME");
     }
     assertThat(positionOf(sharing(sink), "tidemark-forgotten-0")).contains("own");
   }

@@ -30,7 +30,7 @@ final class CaseRun implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 60;
   private static final Pattern CREATION =
       Pattern.compile(
-          "(?i)CREATE (?:OR REPLACE )?(SOURCE|TABLE|(?:MATERIALIZED )?VIEW) (?:IF NOT EXISTS )?(\"[^\"]+\"|\\w+)");
+          "(?i)CREATE (?:OR REPLACE )?(SCHEMA|SOURCE|TABLE|(?:MATERIALIZED )?VIEW) (?:IF NOT EXISTS )?((?:\"[^\"]+\"|[\\w.])+)");
 
   private final LocalCluster cluster;
   private final Topics topics;

@@ -66,6 +66,9 @@ class ClosingRecipesTest {
               LocalCluster.start(dir.resolve("first"), LocalCluster.Options.SMALL.withNodes(4));
           Connection sql = cluster.connect(0)) {
         run(sql, recipes.getFirst().replace("localhost:9092", kafka.address()));
+        for (String source : SOURCES) {
+          run(sql, "ALTER SOURCE %s SET (on_error = 'reject')".formatted(source));
+        }
         send(kafka, postgres);
         for (String view : recipes.subList(1, recipes.size())) {
           run(sql, view);
