@@ -13,6 +13,7 @@ import io.tidemark.query.write.Requests;
 import io.tidemark.router.AdvisoryLock;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
+import io.tidemark.router.Permit;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
 import io.tidemark.storage.ShardReader;
@@ -56,6 +57,7 @@ final class FakeCluster implements Cluster {
           new RelationId(1001), RelationHeader.inPublic("notes"), COLUMNS, List.of(0), List.of(0));
 
   volatile boolean diskFull;
+  volatile Permit lastPermit = Permit.LASTING;
   final AtomicLong epoch = new AtomicLong();
   final AtomicInteger holds = new AtomicInteger();
   volatile @Nullable Sessions sessions;
@@ -197,6 +199,7 @@ final class FakeCluster implements Cluster {
   public CompletableFuture<Void> commit(
       Statement.Steps steps,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
     return execute(steps, cancel)
@@ -207,7 +210,8 @@ final class FakeCluster implements Cluster {
 
   @Override
   public CompletableFuture<byte[]> write(
-      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
+      byte[] request, Permit permit, CompletableFuture<?> cancel, Duration lockTimeout) {
+    lastPermit = permit;
     withdrawals.add(cancel);
     writes.add(request);
     if (diskFull && Requests.create(QueryMemory.DETACHED).mayStoreRows(request)) {

@@ -36,6 +36,29 @@ class FetchingTest extends GatewayFixture {
   }
 
   @Test
+  void aFetchBesideASuspendedOneStartsBehindItsRows() throws IOException {
+    client.query("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 20000)");
+    client.parse("", "FETCH 10000 FROM c").bind("first", "").execute("first", 1).sync();
+    assertThat(client.value("FETCH c")).isEqualTo("10001");
+    assertThat(client.execute("first", 1).sync()).contains("row 2");
+    assertThat(client.value("FETCH c")).isEqualTo("10002");
+    assertThat(client.execute("first", 0).sync())
+        .contains("ERROR 55000")
+        .doesNotContain("row 10003");
+  }
+
+  @Test
+  void aPortalReadsItsLiteralsInTheZoneOfItsBind() throws IOException {
+    client.query("BEGIN; SET LOCAL TimeZone = 'Asia/Tokyo'");
+    client
+        .parse("", "SELECT timestamptz '2026-03-01 20:00Z' >= '2026-03-02'")
+        .bind("day", "")
+        .sync();
+    client.query("SET LOCAL TimeZone = 'America/Lima'");
+    assertThat(client.execute("day", 0).sync()).contains("row t");
+  }
+
+  @Test
   void aPortalGoesByThePathOfItsBind() throws IOException {
     client.query("BEGIN");
     client.parse("", "SELECT n FROM numbers").bind("found", "").sync();

@@ -126,6 +126,7 @@ public interface Cluster {
   CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> writes,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout);
 
@@ -137,7 +138,13 @@ public interface Cluster {
    * @param lockTimeout how long it may wait for a locked table, or zero for ever
    */
   CompletableFuture<byte[]> write(
-      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout);
+      byte[] request, Permit permit, CompletableFuture<?> cancel, Duration lockTimeout);
+
+  /** Runs a request that needs no rights. */
+  default CompletableFuture<byte[]> write(
+      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
+    return write(request, Permit.LASTING, cancel, lockTimeout);
+  }
 
   /** Runs a request that nobody withdraws. */
   default CompletableFuture<byte[]> write(byte[] request) {

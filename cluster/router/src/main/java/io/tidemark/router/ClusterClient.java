@@ -254,9 +254,10 @@ public final class ClusterClient implements Cluster {
   public CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
-    return definitions.commit(ddl, request, cancel, lockTimeout);
+    return definitions.commit(ddl, request, permit, cancel, lockTimeout);
   }
 
   @Override
@@ -267,8 +268,8 @@ public final class ClusterClient implements Cluster {
 
   @Override
   public CompletableFuture<byte[]> write(
-      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
-    return writes.write(request, null, cancel, lockTimeout);
+      byte[] request, Permit permit, CompletableFuture<?> cancel, Duration lockTimeout) {
+    return writes.write(request, null, permit, cancel, lockTimeout);
   }
 
   @Override

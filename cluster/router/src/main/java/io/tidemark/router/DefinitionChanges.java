@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.reuse.StateReuse;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
@@ -14,6 +15,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.RecountedColumns;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.query.write.Transaction;
@@ -51,6 +53,10 @@ final class DefinitionChanges {
       new Outcome.Failed(
           SqlState.CANNOT_CONNECT_NOW,
           "the transaction was given up before its writes were sent, and had no effect");
+  private static final Outcome.Failed NOT_YET_FINAL =
+      new Outcome.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the change has taken effect, but a commit that it no longer allows is still under way");
 
   private final Cluster cluster;
   private final Platform platform;
@@ -84,6 +90,7 @@ final class DefinitionChanges {
       Statement.Ddl ddl, List<AdvisoryLock> held, CompletableFuture<?> cancel) {
     return apply(ddl, held, false, cancel, NOT_YET_COMMITTED)
         .exceptionallyCompose(failure -> afterItsBuildHasGone(ddl, failure))
+        .thenCompose(_ -> awaitOverruled(ddl, cancel))
         .thenCompose(_ -> awaitStarts(ddl))
         .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
   }
@@ -110,14 +117,16 @@ final class DefinitionChanges {
   CompletableFuture<Void> commit(
       Statement.Steps ddl,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
-    return attempt(ddl, false, request, cancel, lockTimeout)
+    return attempt(ddl, false, request, permit, cancel, lockTimeout)
         .thenCompose(committed ->
             committed
                 ? CompletableFuture.completedFuture(true)
-                : attempt(ddl, true, request, cancel, lockTimeout)
+                : attempt(ddl, true, request, permit, cancel, lockTimeout)
                     .exceptionallyCompose(DefinitionChanges::withReasonForBackfill))
+        .thenCompose(_ -> awaitOverruled(ddl, cancel))
         .thenCompose(_ -> awaitStarts(ddl))
         .thenCompose(_ -> slots.forSnapshots(ddl, cluster.newest(), cancel));
   }
@@ -146,6 +155,7 @@ final class DefinitionChanges {
       Statement.Steps ddl,
       boolean cautious,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
     CompletableFuture<Boolean> abandon = new CompletableFuture<>();
@@ -165,7 +175,7 @@ final class DefinitionChanges {
               .apply(requireNonNull(build.transaction()).ids())
               .thenCompose(bytes ->
                   writes
-                      .write(bytes, build.id(), cancel, lockTimeout)
+                      .write(bytes, build.id(), permit, cancel, lockTimeout)
                       .thenApply(_ -> true)
                       .exceptionallyCompose(failure -> {
                         if (!atRisk
@@ -216,9 +226,7 @@ final class DefinitionChanges {
   }
 
   private static Optional<Build> buildOf(Statement.Steps ddl, Snapshot snapshot) {
-    return snapshot.catalog().builds().stream()
-        .filter(build -> build.transaction() != null && build.transaction().token() == ddl.token())
-        .findAny();
+    return snapshot.catalog().builds().stream().filter(build -> build.isOf(ddl.token())).findAny();
   }
 
   private CompletableFuture<Void> apply(
@@ -279,6 +287,31 @@ final class DefinitionChanges {
 
     checkCompiles(planned, catalog, snapshot);
     return planned;
+  }
+
+  /**
+   * A transaction whose writes may have run takes effect whatever rights it loses. To refuse the
+   * loss would let its user hold that off for ever, so it counts at once and is confirmed last.
+   */
+  private CompletableFuture<Void> awaitOverruled(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+    Catalog catalog = cluster.newest().catalog();
+    List<RelationId> overruled =
+        ddl.parts().stream().anyMatch(AccessChange.class::isInstance)
+            ? catalog.builds().stream()
+                .filter(Build::mayBeWritten)
+                .map(Build::id)
+                .filter(id -> Transactions.tryCommit(catalog, id).isEmpty())
+                .toList()
+            : List.of();
+    if (overruled.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> over =
+        visibility.await(
+            snapshot -> overruled.stream().allMatch(id -> snapshot.catalog().buildOf(id).isEmpty()),
+            null);
+    var _ = cancel.thenRun(() -> over.completeExceptionally(NOT_YET_FINAL.toException()));
+    return over;
   }
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */

@@ -53,6 +53,7 @@ final class UserWrites {
   CompletableFuture<byte[]> write(
       byte[] request,
       @Nullable RelationId build,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
     MemoryPool memory = platform.memory().sentWrites();
@@ -78,6 +79,7 @@ final class UserWrites {
                         this::submit,
                         request,
                         build,
+                        permit,
                         cancel,
                         lockTimeout,
                         result)

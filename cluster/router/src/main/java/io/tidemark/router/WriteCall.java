@@ -40,6 +40,7 @@ final class WriteCall {
   private final CompletableFuture<byte[]> result;
   private final byte[] request;
   private final @Nullable RelationId build;
+  private final Permit permit;
   private final CompletableFuture<?> cancel;
   private final Duration lockTimeout;
   private OptionalLong lockedNanos = OptionalLong.empty();
@@ -52,6 +53,7 @@ final class WriteCall {
       Shard shard,
       byte[] request,
       @Nullable RelationId build,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout,
       CompletableFuture<byte[]> result) {
@@ -60,6 +62,7 @@ final class WriteCall {
     this.shard = shard;
     this.request = request;
     this.build = build;
+    this.permit = permit;
     this.cancel = cancel;
     this.lockTimeout = lockTimeout;
     this.result = result;
@@ -82,6 +85,25 @@ final class WriteCall {
     } else {
       submit(new WriteSender.Offer(request, build, validity, cancel));
     }
+  }
+
+  private void offerAgain() {
+    if (permit.equals(Permit.LASTING)) {
+      offer();
+      return;
+    }
+    var _ =
+        permit
+            .renew()
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) {
+                    offer();
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                },
+                loop);
   }
 
   /** A write that has begun goes on, so the question after it is never late or withdrawn. */
@@ -115,7 +137,7 @@ final class WriteCall {
     lockedNanos = OptionalLong.of(lockedNanos.orElse(waitingSinceNanos));
     try {
       LockTimeouts.check(lockTimeout, waitingSinceNanos - lockedNanos.getAsLong());
-      loop.schedule(PAUSE, this::offer);
+      loop.schedule(PAUSE, this::offerAgain);
     } catch (SqlException e) {
       result.completeExceptionally(e);
     }
@@ -131,9 +153,9 @@ final class WriteCall {
         if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(WriteDoubt.DELAY)) {
           lengthenValidity(validity);
           waitingSinceNanos = clock.nanos();
-          offer();
+          offerAgain();
         } else if (clock.nanos() - waitingSinceNanos < PATIENCE_NANOS) {
-          loop.schedule(PAUSE, this::offer);
+          loop.schedule(PAUSE, this::offerAgain);
         } else {
           result.completeExceptionally(
               new SqlException(

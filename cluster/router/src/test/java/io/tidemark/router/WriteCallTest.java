@@ -17,6 +17,29 @@ class WriteCallTest {
   private final Simulation simulation = new Simulation(1);
 
   @Test
+  void aWriteThatWaitsForALockIsNotOfferedAgainWithoutItsPermit() {
+    SimulatedNode gateway = simulation.addNode(new NodeId("gateway"), _ -> {});
+    gateway.start();
+    Platform platform = gateway.platform();
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    SqlException denial = new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "denied");
+    new WriteCall(
+            platform.newLoop("client"),
+            platform.clock(),
+            _ -> CompletableFuture.completedFuture(WriteResult.LOCKED.toBytes()),
+            new byte[] {1},
+            null,
+            () -> CompletableFuture.failedFuture(denial),
+            new CompletableFuture<>(),
+            Duration.ZERO,
+            result)
+        .offer();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(result.exceptionNow()).isSameAs(denial);
+  }
+
+  @Test
   void aCommitWaitsForALockOnlyUntilItsTimeout() {
     SimulatedNode gateway = simulation.addNode(new NodeId("gateway"), _ -> {});
     gateway.start();
@@ -28,6 +51,7 @@ class WriteCallTest {
             _ -> CompletableFuture.completedFuture(WriteResult.LOCKED.toBytes()),
             new byte[] {1},
             null,
+            Permit.LASTING,
             new CompletableFuture<>(),
             Duration.ofSeconds(3),
             result)

@@ -13,6 +13,7 @@ import io.tidemark.query.write.Requests;
 import io.tidemark.router.AdvisoryLock;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
+import io.tidemark.router.Permit;
 import io.tidemark.router.Pressure;
 import io.tidemark.router.Snapshot;
 import io.tidemark.sql.ParsedStatement;
@@ -156,6 +157,7 @@ final class FixedCluster implements Cluster, Snapshot {
   public CompletableFuture<Void> commit(
       Statement.Steps steps,
       Function<Map<RelationId, RelationId>, CompletableFuture<byte[]>> request,
+      Permit permit,
       CompletableFuture<?> cancel,
       Duration lockTimeout) {
     return execute(steps, cancel)
@@ -166,7 +168,7 @@ final class FixedCluster implements Cluster, Snapshot {
 
   @Override
   public CompletableFuture<byte[]> write(
-      byte[] request, CompletableFuture<?> cancel, Duration lockTimeout) {
+      byte[] request, Permit permit, CompletableFuture<?> cancel, Duration lockTimeout) {
     return CompletableFuture.supplyAsync(
         () ->
             Requests.create(QueryMemory.DETACHED)

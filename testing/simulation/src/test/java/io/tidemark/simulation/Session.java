@@ -15,6 +15,7 @@ import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.router.Cluster;
+import io.tidemark.router.Permit;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Loop;
 import io.tidemark.sql.ParsedStatement;
@@ -143,6 +144,7 @@ final class Session {
                   writes.retarget(ids);
                   return CompletableFuture.completedFuture(writes.request());
                 },
+                Permit.LASTING,
                 cancel,
                 Duration.ZERO));
   }

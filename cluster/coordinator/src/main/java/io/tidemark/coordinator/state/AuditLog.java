@@ -8,11 +8,11 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.Roles;
 import io.tidemark.protocol.Command;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -64,19 +64,30 @@ final class AuditLog {
   }
 
   private boolean tryToEvict(AuditEvent newest) {
-    Map.Entry<Author, Deque<AuditEvent>> most =
-        Collections.max(
-            byAuthor.entrySet(), Comparator.comparingInt(each -> each.getValue().size()));
-    if (most.getKey().succeeded()
-        && size <= MAX_WITH_RECENT
-        && isRecent(most.getValue().getFirst(), newest.atMicros())) {
-      return false;
+    Deque<AuditEvent> most = longestOf(byAuthor.values());
+    if (mustStay(most.getFirst(), newest)) {
+      // The others' events must not fill the room that recent changes have beyond the usual size.
+      List<Deque<AuditEvent>> others =
+          byAuthor.values().stream().filter(each -> !mustStay(each.getFirst(), newest)).toList();
+      if (others.stream().mapToInt(Deque::size).sum() > MAX_EVENTS) {
+        most = longestOf(others);
+      } else if (size <= MAX_WITH_RECENT) {
+        return false;
+      }
     }
-    most.getValue().remove();
-    if (most.getValue().isEmpty()) {
-      byAuthor.remove(most.getKey());
+    AuditEvent evicted = most.remove();
+    if (most.isEmpty()) {
+      byAuthor.remove(authorOf(evicted));
     }
     return true;
+  }
+
+  private static Deque<AuditEvent> longestOf(Collection<Deque<AuditEvent>> queues) {
+    return Collections.max(queues, Comparator.comparingInt(Deque::size));
+  }
+
+  private static boolean mustStay(AuditEvent event, AuditEvent newest) {
+    return event.outcome().equals(AuditEvent.DONE) && isRecent(event, newest.atMicros());
   }
 
   private static boolean isRecent(AuditEvent event, long nowMicros) {

@@ -56,6 +56,18 @@ class AuditLogTest {
   }
 
   @Test
+  void failuresPushOutNoChangeOfTheLastHour() {
+    AuditEvent evidence = event(0, "ann", AuditEvent.DONE);
+    AuditEvent old = event(-9999, "cy", AuditEvent.DONE);
+    AuditLog log = new AuditLog(List.of(old, evidence));
+    log.add(Collections.nCopies(AuditLog.MAX_EVENTS - 1, event(1, "ann", AuditEvent.DONE)));
+    for (String user : List.of("ann", "", "team", "other")) {
+      log.add(Collections.nCopies(AuditLog.MAX_EVENTS - 1, event(2, user, "28P01")));
+    }
+    assertThat(log.events()).contains(evidence, old).hasSize(2 * AuditLog.MAX_EVENTS);
+  }
+
+  @Test
   void anAdministratorIsNeverRefusedAndLosesOnlyItsOwnEvents() {
     AuditEvent kept = event(0, "ann", AuditEvent.DONE);
     AuditLog log = new AuditLog(List.of(kept));

@@ -17,10 +17,7 @@ final class Definitions {
   static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean alone) {
     Writes.checkWritable(session);
     Statement.Ddl ddl =
-        Defaults.filledIn(
-            withIds(bound),
-            planning.snapshot()::checkedTimeMicros,
-            session.variables().current().zone());
+        Defaults.filledIn(withIds(bound), planning.snapshot()::checkedTimeMicros, planning.zone());
     if (ddl instanceof Statement.Create(Relation.SourceTable table, boolean ifNotExists, _)) {
       // Later statements of its transaction need its columns.
       PendingDdl earlier = session.transaction().ddl();

@@ -35,4 +35,7 @@ public interface Execution extends Cursor {
   default void suspend() {
     rest();
   }
+
+  /** Says that the client asks for more after all. */
+  default void resume() {}
 }

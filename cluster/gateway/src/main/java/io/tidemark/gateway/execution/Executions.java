@@ -32,7 +32,7 @@ public final class Executions {
   public static Execution start(
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
-    Restriction restriction = Privileges.check(session, plan);
+    Restriction restriction = Privileges.check(session, planning);
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
@@ -75,7 +75,7 @@ public final class Executions {
             writer);
       }
       case Statement.Declare _ -> Fetching.declare(session, planning, parameters, alone);
-      case SessionStatement.Fetch fetch -> new Fetching(session, fetch);
+      case SessionStatement.Fetch fetch -> Fetching.start(session, fetch);
       case SessionStatement.Close(var name) -> close(session, name);
       case Statement.Subscribe subscribe ->
           Subscribing.start(session, planning, subscribe, parameters);

@@ -12,20 +12,33 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** FETCH or MOVE, which takes the next rows of a cursor. */
 final class Fetching implements Execution {
   private final OpenCursor cursor;
   private final SessionStatement.Fetch fetch;
+  private final long first;
   private long taken;
   private boolean isDone;
   private boolean isSuspended;
 
-  Fetching(Session session, SessionStatement.Fetch fetch) {
+  private Fetching(OpenCursor cursor, SessionStatement.Fetch fetch) {
+    this.cursor = cursor;
     this.fetch = fetch;
-    cursor = session.cursors().get(fetch.cursor());
-    var _ = Privileges.check(session, cursor.actor(), cursor.plan());
+    first = cursor.allot(fetch.count());
+  }
+
+  static Execution start(Session session, SessionStatement.Fetch fetch) {
+    OpenCursor cursor = session.cursors().get(fetch.cursor());
+    return Restriction.over(() -> new Fetching(cursor, fetch), check(session, cursor));
+  }
+
+  /** Throws unless the cursor may go on, and returns what its errors may show by now. */
+  static @Nullable Restriction check(Session session, OpenCursor cursor) {
+    Restriction restriction = Privileges.check(session, cursor.actor(), cursor.plan());
     cursor.requireItsRights(session);
+    return restriction;
   }
 
   /** Runs DECLARE, which is {@code alone} if it is a whole transaction. */
@@ -49,8 +62,8 @@ final class Fetching implements Execution {
 
   @Override
   public Step next() {
-    isSuspended = false;
-    Step step = taken == fetch.count() ? Step.DONE : cursor.next(fetch.count() - taken);
+    Step step =
+        taken == fetch.count() ? Step.DONE : cursor.next(first + taken, fetch.count() - taken);
     if (step instanceof Step.Rows(Batch rows)) {
       taken += rows.size();
       return fetch.skips() ? new Step.Wait(ClientFutures.NOW) : step;
@@ -78,16 +91,18 @@ final class Fetching implements Execution {
     isSuspended = true;
   }
 
+  @Override
+  public void resume() {
+    isSuspended = false;
+  }
+
   /**
-   * A client that gives a FETCH up goes on behind its rows, as in PostgreSQL. After an error it may
-   * lack rows that it wanted, so no later FETCH may go on behind them.
+   * After an error the client may lack rows that it wanted, so no later FETCH may go on behind
+   * them.
    */
   @Override
   public void close() {
-    if (isSuspended) {
-      cursor.skip(fetch.count() - taken);
-      taken = fetch.count();
-    } else if (!isDone) {
+    if (!isSuspended && !isDone) {
       cursor.close();
     }
   }

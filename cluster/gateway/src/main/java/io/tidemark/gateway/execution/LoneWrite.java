@@ -77,7 +77,7 @@ final class LoneWrite implements Execution {
   @Override
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
-      Restriction restriction = Privileges.check(session, planning.plan());
+      Restriction restriction = Privileges.check(session, planning);
       Reads.checkSources(
           session, (Statement.Write) planning.plan().statement(), planning.snapshot());
       // Its names may have come to stand for a view that hides rows.
@@ -213,7 +213,13 @@ final class LoneWrite implements Execution {
   private Execution send(Statement.Write write, byte[] request, @Nullable ReturnedRows rows) {
     planning.close();
     return Pending.after(
-        session.changes().write(reserved == null ? request : reserved.holder().sign(request)),
+        session
+            .changes()
+            .write(
+                reserved == null ? request : reserved.holder().sign(request),
+                session.actor(),
+                planning.plan(),
+                planning.snapshot().catalog().version()),
         result -> {
           unfinished = Transaction.needsScan(result);
           scans |= unfinished;

@@ -3,6 +3,7 @@ package io.tidemark.gateway.execution;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Masking;
+import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.plan.Rels;
@@ -33,11 +34,34 @@ final class Privileges {
   /**
    * Throws unless the session may run the plan. Returns null if it may see all that comes of it.
    */
-  static @Nullable Restriction check(Session session, Plan plan) {
+  static @Nullable Restriction check(Session session, Planning planning) {
+    Plan plan = planning.plan();
     // Neither a lost role nor DDL that has become impossible must keep the session from going on.
-    return staysInSession(plan.statement())
-        ? check(session.services().cluster(), Actor.of(session.principal()), plan)
-        : check(session, session.actor(), plan);
+    if (staysInSession(plan.statement())) {
+      return check(session.services().cluster(), Actor.of(session.principal()), plan);
+    }
+    Actor actor = planning.actor();
+    if (needsNoJudge(actor, plan)) {
+      return null;
+    }
+    Authorizer judge = session.judge(actor);
+    // A statement that has just taken its epoch comes before a DROP that this does not have.
+    boolean precedesDrop =
+        planning.hasFreshEpoch()
+            && judge.now().version() != planning.snapshot().catalog().version()
+            && judge.lacksAnyOf(plan.needs());
+    return check(precedesDrop ? Authorizer.of(planning.snapshot().catalog(), actor) : judge, plan);
+  }
+
+  /** Does the same for a query that has begun, and may finish reading what has been dropped. */
+  static @Nullable Restriction checkAgain(Session session, Actor actor, Plan plan) {
+    if (needsNoJudge(actor, plan)) {
+      return null;
+    }
+    Authorizer judge = session.judge(actor);
+    checkKind(judge, plan);
+    judge.requireStill(plan.needs());
+    return restrictionOf(judge, plan);
   }
 
   /** Does the same for a role that the session has had. */
@@ -60,6 +84,10 @@ final class Privileges {
   private static @Nullable Restriction check(Authorizer judge, Plan plan) {
     checkKind(judge, plan);
     judge.require(plan.needs());
+    return restrictionOf(judge, plan);
+  }
+
+  private static @Nullable Restriction restrictionOf(Authorizer judge, Plan plan) {
     if (judge.rights().has(BuiltInRole.PG_READ_ALL_DATA)) {
       return null;
     }

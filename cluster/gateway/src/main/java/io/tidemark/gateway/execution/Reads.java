@@ -45,7 +45,7 @@ final class Reads {
       planning.startScan();
     }
     session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
-    Restriction restriction = Privileges.check(session, planning.plan());
+    Restriction restriction = Privileges.check(session, planning);
     PendingDdl ddl = session.transaction().ddl();
     if (ddl != null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();

@@ -44,6 +44,16 @@ public record Restriction(Authorizer judge, @Nullable Masking masking) {
       }
 
       @Override
+      public void suspend() {
+        change.suspend();
+      }
+
+      @Override
+      public void resume() {
+        change.resume();
+      }
+
+      @Override
       public boolean isReady() {
         return change.isReady();
       }
@@ -112,7 +122,7 @@ public record Restriction(Authorizer judge, @Nullable Masking masking) {
     return CatalogRows.of(table, catalog, relation -> judge.sees(relation, then), judge.rights());
   }
 
-  private <T> T discreetly(Supplier<T> step) {
+  <T> T discreetly(Supplier<T> step) {
     try {
       return step.get();
     } catch (SqlException e) {

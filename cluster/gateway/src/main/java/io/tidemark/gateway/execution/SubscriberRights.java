@@ -21,16 +21,19 @@ final class SubscriberRights {
 
   private final Cluster cluster;
   private final Actor actor;
+  private final String sessionUser;
   private final Plan plan;
   private final long plannedVersion;
   private final long firstVersion;
   private volatile long checkedVersion = -1;
   private volatile @Nullable Checked checkedEpoch;
 
-  SubscriberRights(Cluster cluster, Actor actor, Plan plan, long plannedVersion) {
+  SubscriberRights(
+      Cluster cluster, Actor actor, String sessionUser, Plan plan, long plannedVersion) {
     this.plannedVersion = plannedVersion;
     this.cluster = cluster;
     this.actor = actor;
+    this.sessionUser = sessionUser;
     this.plan = plan;
     firstVersion = cluster.newest().catalog().version();
   }
@@ -65,8 +68,7 @@ final class SubscriberRights {
       Authorizer.of(judging, actor).require(plan.needs().byNameIn(catalog));
       // Its rows go by the answers of their own catalog.
       if (plan.asksForRights()
-          && Authorizer.of(judging, actor)
-              .hasLostSince(new Authorizer(catalog, actor, Rights.of(catalog, actor.role())))) {
+          && Authorizer.of(judging, actor).hasLostSince(catalog, sessionUser)) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied: the query asks for its user's rights, and one has been lost since that epoch; subscribe from the present");

@@ -84,7 +84,7 @@ public record Subscribing(
             values,
             statement.query().columns(),
             new Outlook(
-                settings.zone(),
+                planning.zone(),
                 planning.pathIn(planning.snapshot().catalog()),
                 Actor.BUILT_IN,
                 namesOf(planning.plan())),
@@ -93,7 +93,8 @@ public record Subscribing(
     SubscriberRights rights =
         new SubscriberRights(
             session.services().cluster(),
-            session.actor(),
+            planning.actor(),
+            settings.sessionUser(),
             planning.plan(),
             planning.snapshot().catalog().version());
     rights.checkRunning();

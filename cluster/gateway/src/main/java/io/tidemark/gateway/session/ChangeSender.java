@@ -1,12 +1,13 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
+import io.tidemark.router.Permit;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -78,15 +79,37 @@ public final class ChangeSender {
     return track(services.cluster().write(request, start(true), lockTimeout()));
   }
 
+  /** Sends a write that is a transaction of its own, and was allowed by some catalog. */
+  public CompletableFuture<byte[]> write(
+      byte[] request, Actor writer, Plan plan, long catalogVersion) {
+    if (writer.isBuiltIn()) {
+      return write(request);
+    }
+    CompletableFuture<?> stop = start(true);
+    Duration lockTimeout = lockTimeout();
+    Permit permit =
+        () -> {
+          Claims claims = new Claims();
+          claims.add(writer, plan, 0);
+          return claims.permit(services).renew();
+        };
+    boolean isAllowed = services.cluster().newest().catalog().version() == catalogVersion;
+    return track(
+        (isAllowed ? Permit.LASTING : permit)
+            .renew()
+            .thenCompose(_ -> services.cluster().write(request, permit, stop, lockTimeout)));
+  }
+
   CompletableFuture<?> commit(Transaction writes, Claims claims) {
     CompletableFuture<?> stop = start(true);
     Duration lockTimeout = lockTimeout();
+    Permit permit = claims.permit(services);
     Function<byte[], CompletableFuture<byte[]>> send =
-        request -> services.cluster().write(request, stop, lockTimeout);
+        request -> services.cluster().write(request, permit, stop, lockTimeout);
     return track(
-        claims
-            .confirm(services, List.of())
-            .thenComposeAsync(_ -> writes.prepare(), services.background())
+        CompletableFuture.completedFuture(writes)
+            .thenComposeAsync(Transaction::prepare, services.background())
+            .thenCompose(_ -> permit.renew())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(send)
             .exceptionallyComposeAsync(

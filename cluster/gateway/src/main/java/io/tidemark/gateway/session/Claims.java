@@ -1,6 +1,5 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Needs;
@@ -10,11 +9,11 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.plan.rights.Privilege;
+import io.tidemark.router.Permit;
 import io.tidemark.types.RelationId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The privileges that a transaction's writes have used, and that must last until it commits. */
@@ -33,6 +32,7 @@ final class Claims {
       @Nullable String url) {}
 
   private final Map<Key, Needs> all = new LinkedHashMap<>();
+  private volatile long confirmedVersion = -1;
 
   void add(Actor actor, Plan plan, int stepCount) {
     if (!actor.isBuiltIn()) {
@@ -50,24 +50,40 @@ final class Claims {
     }
   }
 
-  /** Fails if one has been lost, through whichever gateway. */
-  CompletableFuture<?> confirm(Services services, List<Statement.Step> steps) {
+  /** Returns what fails once one has been lost, through whichever gateway. */
+  Permit permit(Services services) {
+    return permit(services, new Statement.Steps(0, List.of(), true));
+  }
+
+  /** Does the same for a transaction with DDL. */
+  Permit permit(Services services, Statement.Steps ddl) {
     return all.isEmpty()
-        ? ClientFutures.NOW
-        : services
-            .cluster()
-            .confirmed(services.background())
-            .thenAccept(epoch -> confirm(epoch.catalog(), steps));
+        ? Permit.LASTING
+        : () ->
+            services
+                .cluster()
+                .confirmed(services.background())
+                .thenAcceptAsync(epoch -> confirm(epoch.catalog(), ddl), services.background());
   }
 
   /** Each write is judged in its place among the steps, which may give rights or give them up. */
-  private void confirm(Catalog newest, List<Statement.Step> steps) {
-    StepRunner runner = new StepRunner(newest, List.of(), true);
+  private void confirm(Catalog newest, Statement.Steps ddl) {
+    if (newest.version() == confirmedVersion) {
+      return;
+    }
+    // The steps would find their own build in their way.
+    Catalog start =
+        newest.builds().stream()
+            .filter(build -> build.isOf(ddl.token()))
+            .findAny()
+            .map(own -> newest.removing(own.adds()))
+            .orElse(newest);
+    StepRunner runner = new StepRunner(start, List.of(), true);
     int done = 0;
     for (Map.Entry<Key, Needs> claim : all.entrySet()) {
       Key key = claim.getKey();
       for (; done < key.stepCount(); done++) {
-        runner.run(steps.get(done));
+        runner.run(ddl.steps().get(done));
       }
       Authorizer judge =
           Authorizer.of(runner.catalog(), key.actor())
@@ -77,5 +93,6 @@ final class Claims {
         judge.requireMayCopy(key.url(), true);
       }
     }
+    confirmedVersion = newest.version();
   }
 }

@@ -5,6 +5,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.AdvisoryLock;
+import io.tidemark.router.Permit;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -46,14 +47,17 @@ record DdlCommit(
     }
     Snapshot start = services.cluster().newest();
     Statement.Steps steps = pending.asTransaction(token, true).by(author);
-    return claims
-        .confirm(services, pending.steps())
+    Permit permit = claims.permit(services, steps);
+    return permit
+        .renew()
         .thenCompose(_ -> services.sourceChecks().apply(steps, pending.start(), pending.catalog()))
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
             services.background())
         .thenCompose(checked ->
-            services.cluster().commit(checked, ids -> request(writes, ids), cancel, lockTimeout))
+            services
+                .cluster()
+                .commit(checked, ids -> request(writes, ids, permit), permit, cancel, lockTimeout))
         .thenCompose(_ -> releaseSlots(pending.start(), start));
   }
 
@@ -64,12 +68,16 @@ record DdlCommit(
     return steps.author() == null ? steps.by(author) : steps;
   }
 
-  private CompletableFuture<byte[]> request(Transaction writes, Map<RelationId, RelationId> ids) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          writes.retarget(ids);
-          return writes.request();
-        },
-        services.background());
+  /** The backfills before it may have taken hours. */
+  private CompletableFuture<byte[]> request(
+      Transaction writes, Map<RelationId, RelationId> ids, Permit permit) {
+    return permit
+        .renew()
+        .thenApplyAsync(
+            _ -> {
+              writes.retarget(ids);
+              return writes.request();
+            },
+            services.background());
   }
 }

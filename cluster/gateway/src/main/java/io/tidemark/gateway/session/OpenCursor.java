@@ -5,7 +5,6 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.TextMemory;
-import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Cursor;
@@ -35,8 +34,7 @@ public final class OpenCursor implements AutoCloseable {
   private final Actor actor;
   private final Capacity.Account memory;
 
-  /** The rights that its rows go by, if its query asks for them. */
-  private @Nullable Authorizer answeredBy;
+  private @Nullable AskedRights asked;
 
   /** Each frees something that the query has taken. */
   private final Deque<Runnable> releases = new ArrayDeque<>();
@@ -44,7 +42,13 @@ public final class OpenCursor implements AutoCloseable {
   private @Nullable Cursor rows;
   private @Nullable Batch batch;
   private int row;
-  private long toSkip;
+
+  /** How many rows it has given or passed over. */
+  private long position;
+
+  /** Where the rows of the latest FETCH end. */
+  private long allotted;
+
   private boolean isClosed;
   private boolean isCommitted;
 
@@ -52,8 +56,8 @@ public final class OpenCursor implements AutoCloseable {
   public OpenCursor(Session session, Planning planning, long bytes, Supplier<Cursor> query) {
     plan = planning.plan();
     statement = (Statement.Declare) plan.statement();
-    actor = session.actor();
-    answeredBy = plan.asksForRights() ? session.judge(actor) : null;
+    actor = planning.actor();
+    asked = AskedRights.of(session, planning);
     Capacity capacity = session.services().capacity();
     memory = capacity.newAccount();
     Snapshot snapshot = planning.snapshot();
@@ -84,11 +88,8 @@ public final class OpenCursor implements AutoCloseable {
 
   /** Fails if it might go on showing rows for a right that has been lost. */
   public void requireItsRights(Session session) {
-    if (answeredBy != null && session.judge(actor).hasLostSince(answeredBy)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: cursor \"%s\" asks for its user's rights, and one has been lost since it was declared"
-              .formatted(statement.cursor()));
+    if (asked != null) {
+      asked.requireStill(session);
     }
   }
 
@@ -112,8 +113,26 @@ public final class OpenCursor implements AutoCloseable {
     isCommitted = true;
   }
 
-  /** Works as {@link Cursor#next} does, but gives a copy of at most so many rows. */
-  public Step next(long most) {
+  /**
+   * Sets rows aside for a FETCH, and returns the position of the first. The next one starts behind
+   * them however many the client takes, as in PostgreSQL.
+   */
+  public long allot(long rowCount) {
+    long first = allotted;
+    allotted = LongMath.saturatedAdd(first, rowCount);
+    return first;
+  }
+
+  /**
+   * Works as {@link Cursor#next} does, but gives a copy of at most so many rows from a position.
+   */
+  public Step next(long from, long most) {
+    if (from < position) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a later FETCH has moved cursor \"%s\" past the rest of this one's rows"
+              .formatted(statement.cursor()));
+    }
     if (isClosed) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -132,10 +151,10 @@ public final class OpenCursor implements AutoCloseable {
       batch = next;
       row = 0;
     }
-    if (toSkip > 0) {
-      int skipped = (int) Math.min(toSkip, batch.size() - row);
+    if (from > position) {
+      int skipped = (int) Math.min(from - position, batch.size() - row);
       row += skipped;
-      toSkip -= skipped;
+      position += skipped;
       return new Step.Wait(ClientFutures.NOW);
     }
     int count = (int) Math.min(most, batch.size() - row);
@@ -146,12 +165,8 @@ public final class OpenCursor implements AutoCloseable {
       }
     }
     row += count;
+    position += count;
     return new Step.Rows(new Batch(copies, count));
-  }
-
-  /** Has the next FETCH pass over some rows first. */
-  public void skip(long rowCount) {
-    toSkip = LongMath.saturatedAdd(toSkip, rowCount);
   }
 
   /** Says that the next rows wait for the client. */
@@ -172,7 +187,7 @@ public final class OpenCursor implements AutoCloseable {
   private void release() {
     rows = null;
     batch = null;
-    answeredBy = null;
+    asked = null;
     while (!releases.isEmpty()) {
       releases.pop().run();
     }

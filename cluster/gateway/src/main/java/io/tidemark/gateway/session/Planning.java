@@ -62,7 +62,9 @@ public final class Planning implements AutoCloseable {
   /** Whether it is bound with the newest rights, since it asks for them at an older catalog. */
   private boolean isForPresentRights;
 
-  /** The settings by which its names are looked up, if those are not the session's present ones. */
+  private boolean hasFreshEpoch;
+
+  /** The settings by which it is bound, if those are not the session's present ones. */
   private @Nullable Settings boundWith;
 
   private int polls;
@@ -76,6 +78,7 @@ public final class Planning implements AutoCloseable {
   private OptionalLong aligningNanos = OptionalLong.empty();
   private OptionalLong cutOffNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<?> turn;
+  private @Nullable CompletableFuture<?> rights;
 
   /** Plans a statement that is about to run. */
   public Planning(Session session, SqlText text, int index) {
@@ -160,7 +163,7 @@ public final class Planning implements AutoCloseable {
             != session.services().cluster().newest().catalog().version();
   }
 
-  /** Has its names looked up as they were when its portal was bound. Returns this. */
+  /** Has it go by the path, zone and role of its portal's Bind. Returns this. */
   public Planning boundWith(Settings settings) {
     boundWith = settings;
     return this;
@@ -168,7 +171,26 @@ public final class Planning implements AutoCloseable {
 
   /** Returns the schemas of a catalog in which its bare names are looked up. */
   public List<String> pathIn(Catalog catalog) {
-    return boundWith == null ? session.pathIn(catalog) : session.pathIn(catalog, boundWith);
+    return session.pathIn(catalog, settings());
+  }
+
+  /** Returns the zone in which its literals are read. */
+  public Zone zone() {
+    return settings().zone();
+  }
+
+  /** Returns whose rights it needs. As in PostgreSQL, only a query starts at its Bind. */
+  public Actor actor() {
+    return plan().query() == null ? session.actor() : session.actorBy(settings());
+  }
+
+  private Settings settings() {
+    return boundWith == null ? session.variables().current() : boundWith;
+  }
+
+  /** Returns whether its epoch was confirmed for it, and is not that of a transaction or a pin. */
+  public boolean hasFreshEpoch() {
+    return hasFreshEpoch;
   }
 
   /** Returns the statement itself, or the one that it executes. That is null until it is parsed. */
@@ -439,6 +461,7 @@ public final class Planning implements AutoCloseable {
       if (!hasTurn(template)) {
         return null;
       }
+      hasFreshEpoch = session.transaction().snapshot() == null && settings().readEpoch().isEmpty();
       snapshot = session.snapshot(runs && template.mayUseShards());
     }
     if (!session.waiter().isReady(snapshot)) {
@@ -454,9 +477,7 @@ public final class Planning implements AutoCloseable {
     List<String> path = pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
     Zone zone =
-        session.variables().current().isZoneChosen()
-            ? zone()
-            : template.zoneOfReplaced(catalog, path).orElse(zone());
+        settings().isZoneChosen() ? zone() : template.zoneOfReplaced(catalog, path).orElse(zone());
     if (isForPresentRights) {
       Actor actor = session.actor();
       return template.planOnce(
@@ -483,6 +504,30 @@ public final class Planning implements AutoCloseable {
     return System.nanoTime() - cutOffNanos.getAsLong() < LONGEST_CUT.toNanos();
   }
 
+  /**
+   * Has the session wait, and returns false, until a suspended statement can be judged again. A
+   * REVOKE may have gone through another gateway.
+   */
+  public boolean knowsPresentRights() {
+    if (rights == null && session.actor().isBuiltIn()) {
+      return true;
+    }
+    CompletableFuture<?> asked = rights == null ? session.confirmations().rights() : rights;
+    rights = asked;
+    if (!session.waiter().isReady(asked)) {
+      return false;
+    }
+    rights = null;
+    if (asked.isCompletedExceptionally() && outwaits(asked.exceptionNow())) {
+      session.confirmations().expire();
+      session.waiter().pause(TableWaits.POLL);
+      return false;
+    }
+    cutOffNanos = OptionalLong.empty();
+    var _ = ClientFutures.result(asked);
+    return true;
+  }
+
   /** A large scan waits for others before it takes its epoch, which costs every worker to keep. */
   private boolean hasTurn(Template template) {
     if (turn == null) {
@@ -496,10 +541,6 @@ public final class Planning implements AutoCloseable {
     }
     var _ = ClientFutures.result(turn);
     return true;
-  }
-
-  private Zone zone() {
-    return session.variables().current().zone();
   }
 
   private boolean readConstants(List<String> values) {

@@ -87,7 +87,11 @@ public final class Session implements AutoCloseable {
 
   /** Returns who the next statement runs as. */
   public Actor actor() {
-    Settings settings = variables.current();
+    return actorBy(variables.current());
+  }
+
+  /** Does the same for settings that the session has had. */
+  Actor actorBy(Settings settings) {
     boolean isOwn = settings.role() != null || settings.sessionUser().equals(principal.name());
     return new Actor(
         principal.name(), principal.id(), isOwn ? settings.role() : settings.sessionUser());

@@ -7,6 +7,7 @@ import io.tidemark.gateway.execution.CopyingIn;
 import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
+import io.tidemark.gateway.execution.Resumption;
 import io.tidemark.gateway.execution.Subscribing;
 import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -46,6 +47,12 @@ final class ResultSender implements AutoCloseable {
   private final Client client;
   private final Planning planning;
   private final Execution execution;
+  private final Resumption resumption;
+
+  /** The execution as its user may see it since the last suspension. */
+  private Execution shown;
+
+  private boolean isSuspended;
   private final FormatCodes formats;
   private final List<Column> columns;
   private @Nullable Streaming streaming;
@@ -71,11 +78,13 @@ final class ResultSender implements AutoCloseable {
       chargeRun();
     }
     try {
+      resumption = new Resumption(client.session(), planning);
       execution = Executions.start(client.session(), planning, values, last);
     } catch (RuntimeException | Error e) {
       refund.run();
       throw e;
     }
+    shown = execution;
     planning.plan().warnings().forEach(client.out()::warning);
     columns =
         execution instanceof CopyingOut copy
@@ -123,6 +132,14 @@ final class ResultSender implements AutoCloseable {
     if (receiving && execution instanceof CopyingIn copy && !receive(copy)) {
       return Progress.BLOCKED;
     }
+    if (isSuspended) {
+      execution.resume();
+      if (!planning.knowsPresentRights()) {
+        return Progress.BLOCKED;
+      }
+      shown = resumption.judged(execution);
+      isSuspended = false;
+    }
     if (!execution.isReady()) {
       return Progress.BLOCKED;
     }
@@ -132,12 +149,13 @@ final class ResultSender implements AutoCloseable {
         planning.holdEpoch();
         chargeRun();
         execution.suspend();
+        isSuspended = true;
         rowsSent = 0;
         return Progress.SUSPENDED;
       }
       if (batch == null || row == batch.size()) {
         batch = null;
-        switch (execution.next()) {
+        switch (shown.next()) {
           case Step.Rows rows -> {
             batch = rows.batch();
             row = 0;

@@ -95,7 +95,12 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
     try {
       restriction = check(snapshot);
     } catch (RuntimeException e) {
-      failed(ClientFutures.forClient(e));
+      if (shared.services.cluster().newest().catalog().version() == request.catalogVersion()) {
+        failed(ClientFutures.forClient(e));
+      } else {
+        // It may only have been overtaken by a DROP.
+        path.handOver(false);
+      }
       return;
     }
     if (read == null || read.epoch() != snapshot.epoch() || restriction != null) {

@@ -132,32 +132,43 @@ public record Authorizer(Catalog now, Actor actor, Rights rights, UnaryOperator<
     needs.each(relation -> presentOf(relation) != null).forEach(this::require);
   }
 
-  /** Returns whether the actor has lost a role, or a privilege on something that still exists. */
-  public boolean hasLostSince(Authorizer earlier) {
-    if (rights.isAdministrator() || now.version() == earlier.now.version()) {
-      return false;
-    }
-    Rights before = earlier.rights;
-    return before.isAdministrator()
-        || !rights.held().roles().containsAll(before.held().roles())
-        || !now.roles()
-            .groupsOf(actor.role())
-            .containsAll(earlier.now.roles().groupsOf(actor.role()))
-        || Stream.of(Privilege.values()).anyMatch(privilege -> hasLost(privilege, earlier));
+  /**
+   * Returns whether {@code current_user} or {@code session_user} has lost a role, or a privilege on
+   * something that still exists.
+   */
+  public boolean hasLostSince(Catalog earlier, String sessionUser) {
+    return now.version() != earlier.version()
+        && Stream.of(actor.role(), sessionUser).distinct().anyMatch(role -> hasLost(role, earlier));
   }
 
-  private boolean hasLost(Privilege privilege, Authorizer earlier) {
-    Rights before = earlier.rights;
-    for (Relation relation : earlier.now.userRelations()) {
+  private boolean hasLost(String role, Catalog earlier) {
+    Rights before = Rights.of(earlier, role);
+    Rights after = Rights.of(now, role);
+    return !after.isAdministrator()
+        && (before.isAdministrator()
+            || !after.held().roles().containsAll(before.held().roles())
+            || !now.roles().groupsOf(role).containsAll(earlier.roles().groupsOf(role))
+            || Stream.of(Privilege.values())
+                .anyMatch(privilege -> hasLost(privilege, earlier, before, after)));
+  }
+
+  private boolean hasLost(Privilege privilege, Catalog earlier, Rights before, Rights after) {
+    for (Relation relation : earlier.userRelations()) {
       Relation present = withOwnIds().presentOf(relation);
-      if (present != null && before.has(privilege, relation) && !rights.has(privilege, present)) {
+      if (present != null && before.has(privilege, relation) && !after.has(privilege, present)) {
         return true;
       }
     }
-    return (before.hasOnDatabase(privilege) && !rights.hasOnDatabase(privilege))
+    return (before.hasOnDatabase(privilege) && !after.hasOnDatabase(privilege))
         || now.access().schemas().keySet().stream()
-            .anyMatch(name ->
-                before.hasOnSchema(privilege, name) && !rights.hasOnSchema(privilege, name));
+            .anyMatch(
+                name -> before.hasOnSchema(privilege, name) && !after.hasOnSchema(privilege, name));
+  }
+
+  /** Returns whether a relation that a statement names or reads has been dropped. */
+  public boolean lacksAnyOf(Needs needs) {
+    return Stream.concat(needs.own().stream().map(Needs.Need::relation), needs.behind().stream())
+        .anyMatch(relation -> presentOf(relation) == null);
   }
 
   /** Fails unless the actor may COPY from or to a URL. */

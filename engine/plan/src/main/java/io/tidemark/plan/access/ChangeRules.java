@@ -13,7 +13,6 @@ import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Schema;
-import io.tidemark.plan.upstream.SlotOptions;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -229,10 +228,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
     Stream.concat(Stream.of(first), old.stream())
         .filter(each -> !each.isSink())
         .forEach(each -> powerFor(each).ifPresent(this::require));
-    if (replace.discards()) {
-      // What the others have counted may be gone from its source.
-      old.stream().filter(Relation::hasStateOfItsOwn).forEach(this::requireOwner);
-    }
+    // What the others have counted may be gone from its source.
+    List<Relation> losing = replace.discards() ? old : CutViews.of(replace, catalog);
+    losing.stream().filter(Relation::hasStateOfItsOwn).forEach(this::requireOwner);
   }
 
   private void drop(Statement.Drop drop) {
@@ -268,10 +266,7 @@ record ChangeRules(Catalog catalog, Rights rights) {
 
   /** Returns the sources, and all that is made of their events. */
   private Set<RelationId> holdersOfEvents() {
-    return withDependents(
-            catalog.userRelations().stream()
-                .filter(each -> each instanceof Relation.Source && !SlotOptions.areIn(each)))
-        .stream()
+    return withDependents(catalog.userRelations().stream().filter(CutViews::hasEvents)).stream()
         .map(Relation::id)
         .collect(Collectors.toSet());
   }

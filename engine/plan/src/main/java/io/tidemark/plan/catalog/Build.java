@@ -36,6 +36,11 @@ public record Build(
     return transaction != null && transaction.phase() == StagedTransaction.Phase.WRITING;
   }
 
+  /** Returns whether it stands for the transaction that has a token. */
+  public boolean isOf(long token) {
+    return transaction != null && transaction.token() == token;
+  }
+
   /** Returns the relation that the statement named. */
   public RelationId id() {
     return adds.getFirst();

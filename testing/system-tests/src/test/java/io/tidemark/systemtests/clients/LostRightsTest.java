@@ -8,7 +8,9 @@ import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rights go by the present, whatever epoch a statement reads and whatever DDL precedes it. */
 @Timeout(300)
@@ -186,6 +190,65 @@ class LostRightsTest {
     assertThat(outcome("FETCH by_table")).isEqualTo(DENIED);
     run(admin, "GRANT SELECT ON pay TO ann; REVOKE hr FROM ann");
     assertThat(outcome("FETCH by_role")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aCursorAndASubscriptionEndWithARightOfTheSessionsUser() throws SQLException {
+    run(
+        admin,
+        """
+        GRANT hr, pg_write_all_data TO ann;
+        CREATE VIEW by_login AS SELECT note FROM pay WHERE pg_has_role(session_user, 'pg_write_all_data', 'member');
+        GRANT SELECT ON by_login TO hr\
+        """);
+    run(ann, "SET ROLE hr");
+    run(ann, "DECLARE c CURSOR WITH HOLD FOR TABLE by_login");
+    run(ann, "SET read_epoch = " + run(ann, "SELECT pin_epoch()").getFirst());
+    run(admin, "REVOKE pg_write_all_data FROM ann");
+    assertThat(outcome("FETCH c")).isEqualTo(DENIED);
+    run(ann, "SET statement_timeout = '60s'");
+    assertThat(outcome("SUBSCRIBE by_login")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aCursorsErrorQuotesNoRowThatHasBeenHiddenSince() throws SQLException {
+    run(admin, "GRANT SELECT ON pay TO ann");
+    run(ann, "DECLARE c CURSOR WITH HOLD FOR TABLE parsed");
+    run(admin, "REVOKE SELECT ON pay FROM ann");
+    assertThat(outcome("FETCH c")).isEqualTo("22P02");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLE pay | REVOKE SELECT ON pay FROM ann | 42501
+          TABLE by_table | REVOKE SELECT ON pay FROM ann | 42501
+          FETCH ALL c | REVOKE SELECT ON pay FROM ann | 42501
+          TABLE by_schema | DROP VIEW by_schema | secret
+          TABLE pay | SELECT 1 | secret
+          """)
+  void aSuspendedPortalEndsWithItsRight(String query, String change, String expected)
+      throws SQLException {
+    run(
+        admin,
+        "INSERT INTO pay VALUES ('secret'); GRANT SELECT ON pay TO ann; GRANT CREATE ON SCHEMA firm TO ann");
+    ann.setAutoCommit(false);
+    run(ann, "DECLARE c CURSOR FOR TABLE pay");
+    try (Statement statement = ann.createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery(query);
+      assertThat(rows.next()).isTrue();
+      run(admin, change);
+      String found;
+      try {
+        found = rows.next() ? rows.getString(1) : "";
+      } catch (SQLException e) {
+        found = e.getSQLState();
+      }
+      assertThat(found).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -93,6 +93,30 @@ class OthersSourcesTest {
   }
 
   @Test
+  void noReplacementCutsAnotherTeamsTotalsOffFromTheirSource() throws Exception {
+    for (String name : List.of("web", "shops")) {
+      rig.kafka.createTopic(name, 1);
+      rig.createSource(name, "n integer", rig.kafka.address(), "");
+    }
+    rig.run("GRANT SELECT ON web, shops TO ann");
+    String replace = "CREATE OR REPLACE VIEW sales AS ";
+    run("ann", replace + "TABLE web UNION ALL TABLE shops; CREATE TABLE stub (n int)");
+    run("ann", "GRANT SELECT ON sales TO bob");
+    run("bob", "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM ann.sales");
+    for (String query :
+        List.of(
+            "TABLE stub", "TABLE web", "SELECT 1 AS n", "TABLE stub; DROP VIEW sales CASCADE")) {
+      assertThatThrownBy(() -> run("ann", replace + query), query)
+          .hasMessageContaining("must be owner of materialized view total");
+    }
+    run("ann", replace + "TABLE web UNION ALL TABLE shops UNION ALL TABLE stub");
+    run("bob", "DROP MATERIALIZED VIEW total");
+    run("ann", "CREATE MATERIALIZED VIEW own AS SELECT sum(n) FROM sales");
+    run("ann", replace + "TABLE stub");
+    run("ann", "DROP TABLE stub CASCADE");
+  }
+
+  @Test
   void aSinkIsPausedIfAReplacementGivesItRowsThatItsOwnerMayNotRead() throws Exception {
     rig.kafka.createTopic("leaks", 1);
     rig.run(
