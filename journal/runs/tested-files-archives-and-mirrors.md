@@ -4,7 +4,7 @@ The tester of history, a model, spent half an hour on the changes since 0.6.0, o
 
 ## What ran
 
-The scripts are in [hunts](../../testing/known-bugs/hunts/), and print what they see: `files-and-their-advice.py`, `files-after-an-upgrade.py`, `files-of-real-writers.py`, `mirrors-and-archives-advice.py` and `archives-and-registries.py`.
+The scripts are in [hunts](../../testing/known-bugs/hunts/), and print what they see: `files-and-their-advice.py`, `files-after-an-upgrade.py`, `files-of-real-writers.py`, `history-restored-from-a-release.py`, `mirrors-and-archives-advice.py` and `archives-and-registries.py`.
 
 ## What broke
 
@@ -29,11 +29,13 @@ Each showed in a probe and in its own script, and that passes with `CONTROL=1`.
 - S3 keys with `+`, `%`, `&` and umlauts, in a source and both ways of `COPY`.
 - Views that 0.6.0 built without a file were marked, also after a replacement there. Replacing them gave the right rows.
 - Mirrors that were quiet, expired, overtaken or had other times, with and without an archive, and the way back. Vouching for a mirror skipped no lost event.
+- Files of pyarrow, polars and DuckDB gave DuckDB's totals, in a view and after a load and an export. A compaction by another of them was refused.
+- A backup of 0.6.0 went on at a mirror, or from the archive where the topic was trimmed, and waited for a `_temporary/` of folders.
 - Live views took a new schema while the archive's store was away.
 
 ## Leads
 
 - A resting upsert source that retention has overtaken takes a view after `PAUSE` and `RESUME WITH (history = 'available')`, and serves a deleted key. The manual says that it takes none until it is created again.
-- An archived source without views still stops if retention overtakes it during a pause, and its error calls an archive's file missing that never existed.
+- An archived source without views stopped in one of two runs when retention overtook it during a pause. Its error called an archive's file missing that had never existed.
 - Files that have expired stay in a source's list, so the advice at 200,000 files to merge them may not help.
-- Not tried: clocks (N4), threads (N60), lost replies (N92), unfinished jobs (N91), long lists (N59), compacted topics (N36, N38), and restores (N98, R117), also of 0.6.0's backups.
+- Not tried: clocks (N4), threads (N60), lost replies (N92), long lists (N59), compacted topics (N36, N38), and the restores of N98 and R117.

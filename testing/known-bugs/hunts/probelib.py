@@ -38,7 +38,7 @@ class Probe:
 
 def run(rig, cluster, probes):
     def one(function):
-        probe = Probe(rig, cluster, re.sub("_(before|after)$", "", function.__name__))
+        probe = Probe(rig, cluster, re.sub("_(before|between|after)$", "", function.__name__))
         try:
             function(probe)
         except Exception:
