@@ -6,7 +6,7 @@ import collections, random, threading, time
 from debeziumlib import Connect, postgres
 from rig import Session, Short, SqlError, bar, parts, until
 
-# "shifted" is the known bug N124. The key's type and constraint, and the change. Each table starts with the keys 1 to 3.
+# "shifted" leaves rows unknown, which is N125. The key's type and constraint, and the change. Each table starts with the keys 1 to 3.
 CASES = {
     "shifted": ("int PRIMARY KEY DEFERRABLE", "UPDATE shifted SET id = id + 1"),
     "swapped": ("int PRIMARY KEY", "UPDATE swapped SET id = 9 WHERE id = 1; UPDATE swapped SET id = 1 WHERE id = 2; UPDATE swapped SET id = 2 WHERE id = 9"),

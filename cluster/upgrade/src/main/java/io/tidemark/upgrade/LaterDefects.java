@@ -60,7 +60,11 @@ final class LaterDefects {
     // Release 0.6.0 has marked what the earlier ones left, and users may have accepted that since.
     Stream<Defect> all = past.last() == V0_6 ? Stream.empty() : beforeSixthRelease(relation);
     return Stream.of(
-            all, inSinksKey(relation), inSkippedFiles(relation), plans.inNamesOf(relation).stream())
+            all,
+            inSinksKey(relation),
+            inSkippedFiles(relation),
+            inBareRows(relation),
+            plans.inNamesOf(relation).stream())
         .flatMap(some -> some)
         .distinct()
         .toList();
@@ -83,6 +87,16 @@ final class LaterDefects {
             .flatMap(source ->
                 new MisreadFields(source, List.of(SKIPPED_FILES), _ -> true).in(view, graphs))
         : Stream.empty();
+  }
+
+  private Stream<Defect> inBareRows(Relation relation) {
+    boolean isSink = relation instanceof Relation.View view && view.isSink();
+    return catalog.sources().stream()
+        .flatMap(source -> bugsOf(source).stream())
+        .filter(bugs -> !bugs.inBareRows().isEmpty())
+        .flatMap(bugs ->
+            new MisreadFields(bugs.source(), bugs.inBareRows(), _ -> true).in(relation, graphs))
+        .map(each -> isSink ? new Defect(each.cause(), 0, each.column(), true) : each);
   }
 
   private Stream<Defect> beforeSixthRelease(Relation relation) {

@@ -71,6 +71,16 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
         .flatMap(some -> some);
   }
 
+  /** Returns what 0.6.0 may have misread. Without the option it stopped at such events. */
+  List<Defect> inBareRows() {
+    return inFields(
+            column ->
+                isPlainJson() && accepts("on_default_value") && kindOf(column) == Kind.INTERVAL,
+            "releases up to 0.6.0 read an interval's microseconds as seconds if Debezium had sent bare rows without a schema")
+        .map(each -> isKey(each.column()) ? whole(each.cause()) : each)
+        .toList();
+  }
+
   private Stream<Defect> ofUpserts() {
     List<Column> added =
         source

@@ -27,6 +27,10 @@ class SourceBugsTest {
       textBlock =
           """
           5 | 1 | id text PRIMARY KEY, n int, at timestamptz, payload text | json | upsert | |
+          6 | 1 | id int PRIMARY KEY, n int, t interval | json | upsert | , on_default_value = 'accept' | t
+          6 | 1 | t interval PRIMARY KEY | json | upsert | , on_default_value = 'accept' | rows
+          6 | 1 | id int PRIMARY KEY, t interval | json | upsert | |
+          6 | 1 | id int PRIMARY KEY, t interval | json | debezium | , on_default_value = 'accept' |
           5 | 2 | id int PRIMARY KEY, n int | json | upsert | | rows
           5 | 1 | id int PRIMARY KEY, h jsonb | json | debezium | , headers_column = 'h' |
           5 | 1 | id int PRIMARY KEY, ns numeric[], n int | avro | debezium | | ns
@@ -112,6 +116,20 @@ class SourceBugsTest {
         .extracting(Defect::cause)
         .asString()
         .contains("left out any file");
+  }
+
+  @Test
+  void onlyAViewThatReadsAnIntervalMayHaveMisreadIt() {
+    OldCluster cluster =
+        new OldCluster()
+            .under(6)
+            .run(
+                UPSERTS.formatted("s", "n int, t interval", JSON + ", on_default_value = 'accept'"))
+            .run("CREATE MATERIALIZED VIEW numbers AS SELECT sum(n) FROM s")
+            .run("CREATE MATERIALIZED VIEW lengths AS SELECT sum(t) FROM s");
+
+    assertThat(cluster.laterDefectsOf("numbers")).isEmpty();
+    assertThat(cluster.laterDefectsOf("lengths")).extracting(Defect::column).containsExactly("t");
   }
 
   private static List<Defect> apartFromFlattening(OldCluster cluster) {

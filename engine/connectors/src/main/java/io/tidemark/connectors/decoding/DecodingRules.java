@@ -144,6 +144,13 @@ public record DecodingRules(
     return (element == null ? type : element).kind();
   }
 
+  public static boolean takesNumbers(Column column) {
+    return switch (kindOf(column.type())) {
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether no option says which of two readings a string has for a column. */
   public boolean doubtsStringsFor(Column column) {
     return !isOldKey(column.name())

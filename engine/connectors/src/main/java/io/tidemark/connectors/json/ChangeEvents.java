@@ -250,7 +250,7 @@ public final class ChangeEvents {
     JsonValue content = row.isNull() && !op.text().equals("d") ? op : row;
     return positions.of(
         event.field("source"),
-        op.text().equals("r"),
+        op.text(),
         content.hash(),
         ChangePositions.microsIn(name -> event.field(name).text()));
   }

@@ -4,6 +4,7 @@ import static io.tidemark.plan.source.ChangePosition.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.plan.source.ChangePosition;
+import io.tidemark.plan.source.ChangePosition.Role;
 import io.tidemark.types.codec.Hashing;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,13 @@ final class ChangePositions {
       Stream.concat(LOG_FIELDS.stream(), POSITION_FIELDS.stream())
           .collect(Collectors.toUnmodifiableSet());
 
+  /** Those in which all rows of one snapshot agree. Only the first two give no place alone. */
+  private static final List<String> SNAPSHOT_FIELDS =
+      List.of("txId", "file", "lsn", "pos", "commit_lsn", "scn");
+
+  /** The field of {@code source} that says which row of a snapshot an event has. */
+  static final String MARKER = "snapshot";
+
   /** The LSN of the commit before the change's transaction, and the change's own. */
   private static final Pattern SEQUENCE =
       Pattern.compile("\\[\\s*\"?(\\d+|null)\"?\\s*,\\s*\"?(\\d+|null)");
@@ -69,26 +77,37 @@ final class ChangePositions {
    * @param content a hash of the new row
    * @param readMicros see {@link ChangePosition#readMicros}
    */
-  @Nullable ChangePosition of(JsonValue source, boolean ofSnapshot, long content, long readMicros) {
+  @Nullable ChangePosition of(JsonValue source, String op, long content, long readMicros) {
     Map<String, String> found = new HashMap<>();
     var _ =
         source.forEachField((name, value) -> {
-          if (FIELDS.contains(name)) {
+          if (FIELDS.contains(name) || name.equals(MARKER)) {
             found.put(name, value.text());
           }
         });
-    ChangePosition position = of(found, ofSnapshot, content, readMicros);
+    ChangePosition position = of(found, op, content, readMicros);
     return position == null || position.isPartial() ? null : position;
   }
 
-  /** Reads any choice of the {@link #FIELDS}. Returns null if they give neither time nor place. */
+  /**
+   * Reads any choice of the {@link #FIELDS} and the {@link #MARKER}. Returns null if they give
+   * neither time nor place.
+   */
   @Nullable ChangePosition of(
-      Map<String, String> chosen, boolean ofSnapshot, long content, long readMicros) {
+      Map<String, String> chosen, String op, long content, long readMicros) {
     fields = chosen;
     long micros = microsIn(this::text);
     int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
-    if (ofSnapshot) {
-      return micros == 0 ? null : ChangePosition.ofSnapshot(log, micros);
+    // The snapshots of a binary log name no server.
+    int table =
+        has("server_id")
+            ? LOG_FIELDS.stream()
+                .map(name -> name.equals("server_id") ? "0" : text(name))
+                .toList()
+                .hashCode()
+            : log;
+    if (op.equals("r")) {
+      return micros == 0 ? null : inSnapshot(log, table, micros, readMicros);
     }
     Place inLog =
         switch (text("connector")) {
@@ -127,7 +146,25 @@ final class ChangePositions {
         Hashing.hash(identity, 0, identity.length),
         inLog == null || micros == 0,
         readMicros,
-        ChangePosition.NO_RUN);
+        ChangePosition.NO_RUN,
+        table,
+        ChangePosition.NO_SNAPSHOT,
+        // MySQL and MongoDB check each row's key at once.
+        op.equals("c") && !has("pos") && !has("ord") ? Role.INSERT : Role.NONE);
+  }
+
+  private ChangePosition inSnapshot(int log, int table, long micros, long readMicros) {
+    String marker = text(MARKER);
+    boolean isPlaced =
+        !marker.equals("incremental") && SNAPSHOT_FIELDS.stream().skip(2).anyMatch(this::has);
+    boolean isLast = marker.equals("last") || marker.equals("last_in_data_collection");
+    byte[] place = SNAPSHOT_FIELDS.stream().map(this::text).toList().toString().getBytes(UTF_8);
+    return ChangePosition.ofSnapshot(log, micros)
+        .readAt(readMicros, ChangePosition.NO_RUN)
+        .as(
+            table,
+            isPlaced ? (int) Hashing.hash(place, 0, place.length) | 1 : ChangePosition.NO_SNAPSHOT,
+            isPlaced && isLast ? Role.SNAPSHOT_END : Role.NONE);
   }
 
   /** Reads a time from fields' texts, or gives 0. Debezium has had microseconds only since 2.6. */

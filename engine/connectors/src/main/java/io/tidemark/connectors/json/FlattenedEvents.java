@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for what flattening may have lost, in the rows that a field or a header shows to be
- * Debezium's. Such a sign only ever stops a source, and never changes how a value is read.
+ * Debezium's. Such a sign stops a source. Only in {@link BareRows} does it change how a value is
+ * read.
  */
 public final class FlattenedEvents {
   public static final String OPERATION_FIELD = "__op";
@@ -34,7 +35,7 @@ public final class FlattenedEvents {
   private static final String LOST_OF_MONGO =
       "it may have only the changed fields of its document, and an id that another document shares: send whole change events and read them with envelope = 'debezium'";
   private static final String LOST_POSITION =
-      "nothing tells a change that is sent again from a new one: list op, ts_ms, source.ts_ms and the position, such as lsn and txId, in the transformation's add.fields";
+      "nothing tells a change that is sent again from a new one: list op, ts_ms, source.ts_ms, source.snapshot and the position, such as lsn and txId, in the transformation's add.fields";
 
   /** Those that Debezium may add to a row, and that no other producer is likely to. */
   static final Set<String> ADDED_FIELDS =
@@ -189,7 +190,7 @@ public final class FlattenedEvents {
         && (row.field("after").startsWith('{') || row.field("source").startsWith('{'));
   }
 
-  private static boolean isDelete(Envelope row) {
+  static boolean isDelete(Envelope row) {
     return row.field(Wrappers.DELETED_FIELD).text().equals("true");
   }
 

@@ -23,6 +23,8 @@ public final class FlattenedPosition {
 
   private final Map<String, String> fields = new HashMap<>();
   private final Map<String, String> readingTimes = new HashMap<>();
+  private String op = "null";
+  private String marker = "null";
   private boolean ofSnapshot;
   private long content;
 
@@ -56,14 +58,16 @@ public final class FlattenedPosition {
 
   /** Returns null if the record says nothing about its change's time or place. */
   public @Nullable ChangePosition position() {
-    return fields.isEmpty()
-        ? null
-        : new ChangePositions()
-            .of(
-                fields,
-                ofSnapshot,
-                content,
-                ChangePositions.microsIn(name -> readingTimes.getOrDefault(PREFIX + name, "null")));
+    if (fields.isEmpty()) {
+      return null;
+    }
+    fields.put(ChangePositions.MARKER, marker);
+    return new ChangePositions()
+        .of(
+            fields,
+            ofSnapshot ? "r" : op,
+            content,
+            ChangePositions.microsIn(name -> readingTimes.getOrDefault(PREFIX + name, "null")));
   }
 
   /** Returns whether a field says where its change lies or when it was read. */
@@ -76,8 +80,14 @@ public final class FlattenedPosition {
     }
     String text = value.text();
     switch (inSource(name)) {
-      case "op" -> ofSnapshot |= text.equals("r");
-      case "snapshot" -> ofSnapshot |= !text.equals("false") && !value.isNull();
+      case "op" -> {
+        op = text;
+        ofSnapshot |= text.equals("r");
+      }
+      case ChangePositions.MARKER -> {
+        marker = text;
+        ofSnapshot |= !text.equals("false") && !value.isNull();
+      }
       default -> fields.put(inSource(name), text);
     }
     return true;
@@ -89,7 +99,9 @@ public final class FlattenedPosition {
       return false;
     }
     String field = inSource(name);
-    return field.equals("op") || field.equals("snapshot") || ChangePositions.FIELDS.contains(field);
+    return field.equals("op")
+        || field.equals(ChangePositions.MARKER)
+        || ChangePositions.FIELDS.contains(field);
   }
 
   private static String inSource(String name) {

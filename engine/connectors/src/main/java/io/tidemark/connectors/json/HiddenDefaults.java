@@ -45,7 +45,12 @@ public final class HiddenDefaults {
 
   /** Returns false if some records' values and headers surely have no reason to stop. */
   public boolean mayLieIn(byte[] bytes, int from, int end) {
-    return takesAfter || (mayHaveUnderscores(bytes, from, end) && hasSign(bytes, from, end));
+    return takesAfter || haveSigns(bytes, from, end);
+  }
+
+  /** Returns false if some records surely have none of Debezium's fields and headers. */
+  static boolean haveSigns(byte[] bytes, int from, int end) {
+    return mayHaveUnderscores(bytes, from, end) && hasSign(bytes, from, end);
   }
 
   /** The loop has no branch, so that the compiler makes vector instructions of it. */

@@ -2,10 +2,12 @@ package io.tidemark.connectors.records;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.connectors.json.BareRows;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.HiddenDefaults;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
+import io.tidemark.connectors.json.UnreadableEvent;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -98,7 +100,10 @@ public interface RecordDecoder {
     /** Null if the records have schemas, or the source accepts defaults. */
     private final @Nullable HiddenDefaults defaults;
 
-    Appending(JsonDecoder values, @Nullable HiddenDefaults defaults) {
+    private final BareRecords bare;
+
+    Appending(JsonDecoder values, @Nullable HiddenDefaults defaults, BareRecords bare) {
+      this.bare = bare;
       this.values = values;
       this.defaults = defaults;
     }
@@ -113,7 +118,7 @@ public interface RecordDecoder {
                   && !VerbatimHeader.isOn(record)
               ? defaults.reasonToStop(
                   record.bytes, record.valueStart, end, UpsertDecoder.headersOf(record))
-              : null;
+              : bare.reasonToStop(record);
       return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
     }
 
@@ -130,6 +135,9 @@ public interface RecordDecoder {
         sink.rejected(partition, record.offset, "the record has no value", new byte[0]);
         return;
       }
+      if (tookBare(partition, record, sink)) {
+        return;
+      }
       int end = record.valueStart + record.valueLength;
       int start = RegistryHeader.skipBeforeObject(record.bytes, record.valueStart, end);
       offsets[waiting.add(start, end, record.wasCounted)] = record.offset;
@@ -138,9 +146,29 @@ public interface RecordDecoder {
       }
     }
 
+    private boolean tookBare(int partition, RawRecord record, SourceReader.Sink sink) {
+      try {
+        BareRows.Spelled row = bare.spelled(record);
+        if (row == null) {
+          return false;
+        }
+        settle(partition, record, sink);
+        var _ = waiting.add(row.from(), row.end(), record.wasCounted);
+        values.addAll(
+            waiting.in(row.bytes()),
+            (_, reason) -> sink.rejected(partition, record.offset, reason, record.copyOfValue()));
+      } catch (UnreadableEvent e) {
+        settle(partition, record, sink);
+        sink.rejected(partition, record.offset, e.reason(), record.copyOfValue());
+      }
+      return true;
+    }
+
     @Override
     public int countPlain(byte[] bytes, ValueRun run) {
-      int count = JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
+      int count =
+          bare.countOthers(
+              bytes, run, JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size));
       if (defaults == null
           || count == 0
           || !defaults.mayLieIn(bytes, run.valueStarts[0], run.endOfHeaders(count - 1))) {

@@ -11,6 +11,7 @@ import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.decoding.ReadFields;
+import io.tidemark.connectors.json.BareRows;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.HiddenDefaults;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -162,7 +163,8 @@ public final class SourceFormat {
     DecodingVersion version = DecodingVersion.of(source.options());
     knowsAllRenames = version.knowsAllRenames();
     boolean decimalsAreText =
-        debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
+        (debezium || format.equals("json"))
+            && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
     keyColumn =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == RecordColumns.Part.KEY)
@@ -398,7 +400,14 @@ public final class SourceFormat {
             values),
         registry == null && values.rules().onDefault() != OnDoubt.ACCEPT
             ? new HiddenDefaults(read, values.rules())
-            : null);
+            : null,
+        bareRecords(read, values));
+  }
+
+  private BareRecords bareRecords(List<Column> read, ValueParser values) {
+    return registry == null && !debezium && values.rules().onDefault() == OnDoubt.ACCEPT
+        ? new BareRecords(new BareRows(read, values, new Ambiguities(source)))
+        : BareRecords.NONE;
   }
 
   private RecordDecoder upserting(List<Column> read, ValueParser values) {
@@ -412,7 +421,7 @@ public final class SourceFormat {
     }
     ChangeEvents changes =
         debezium ? new ChangeEvents(read, values, registry != null, stopsAtTruncate) : null;
-    return new UpsertDecoder(read, primaryKey, style, values, changes);
+    return new UpsertDecoder(read, primaryKey, style, values, changes, bareRecords(read, values));
   }
 
   /** Returns null if the records name no schemas. */

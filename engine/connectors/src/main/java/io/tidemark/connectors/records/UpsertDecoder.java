@@ -3,6 +3,7 @@ package io.tidemark.connectors.records;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.json.BareRows;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.FlattenedEvents;
 import io.tidemark.connectors.json.FlattenedPosition;
@@ -53,6 +54,7 @@ final class UpsertDecoder implements RecordDecoder {
   private final KeyDecoder keys;
   private final JsonDecoder values;
   private final FlattenedEvents flattened;
+  private final BareRecords bare;
 
   /** Null if each value is the row itself. */
   private final @Nullable ChangeEvents changes;
@@ -67,7 +69,9 @@ final class UpsertDecoder implements RecordDecoder {
       List<Integer> primaryKey,
       KeyDecoder.Style keyStyle,
       ValueParser parser,
-      @Nullable ChangeEvents changes) {
+      @Nullable ChangeEvents changes,
+      BareRecords bare) {
+    this.bare = bare;
     this.columns = columns;
     this.changes = changes;
     keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
@@ -102,6 +106,7 @@ final class UpsertDecoder implements RecordDecoder {
                 headersOf(record),
                 () -> flattenedPositionOf(record) != null)
             : null;
+    reason = reason != null ? reason : bare.reasonToStop(record);
     return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
   }
 
@@ -277,7 +282,6 @@ final class UpsertDecoder implements RecordDecoder {
     addNumber(Upserts.OFFSET, record.offset);
     addNumber(Upserts.TOMBSTONE, deletes ? 1 : 0);
     addNumber(Upserts.UNREAD, unread ? 1 : 0);
-    addNumber(Upserts.UNUSED, 0);
     if (deletes || values.leftOut().isEmpty()) {
       positions[Upserts.LEFT_OUT].addNull();
       addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);
@@ -293,6 +297,9 @@ final class UpsertDecoder implements RecordDecoder {
             addedColumns,
             unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(record),
             inItsRun(positionOf(record, unread), record));
+    ChangePosition position = note.position();
+    boolean endsSnapshot = position != null && position.role() == ChangePosition.Role.SNAPSHOT_END;
+    addNumber(Upserts.ENDS_SNAPSHOT, endsSnapshot ? 1 : 0);
     ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes(idTypeOf(record)));
   }
 
@@ -364,7 +371,11 @@ final class UpsertDecoder implements RecordDecoder {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
       check(whyNullIsRejected(record));
-      String problem = values.add(record.bytes, record.valueStart, end);
+      BareRows.Spelled spelled = bare.spelled(record);
+      String problem =
+          spelled == null
+              ? values.add(record.bytes, record.valueStart, end)
+              : values.add(spelled.bytes(), spelled.from(), spelled.end());
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);
         return false;

@@ -58,7 +58,7 @@ public final class ValueProbe {
           open.stream().filter(isBinary.negate()).toList(),
           open.stream().anyMatch(isBinary),
           isJson && rules.debezium() && !parser.decimalsAreText()
-              ? columns.stream().filter(Risks::takesNumbers).toList()
+              ? columns.stream().filter(DecodingRules::takesNumbers).toList()
               : List.of(),
           open.stream().anyMatch(column -> rules.keyColumns().contains(column.name())),
           open.stream()
@@ -66,13 +66,6 @@ public final class ValueProbe {
               .filter(parser.added()::contains)
               .filter(used::contains)
               .collect(Collectors.toSet()));
-    }
-
-    private static boolean takesNumbers(Column column) {
-      return switch (DecodingRules.kindOf(column.type())) {
-        case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> true;
-        default -> false;
-      };
     }
 
     boolean exist() {

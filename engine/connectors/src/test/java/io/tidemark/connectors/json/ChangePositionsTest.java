@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangePositionsTest {
   private static ChangePosition read(String source) {
     byte[] bytes = source.getBytes(UTF_8);
-    return new ChangePositions().of(new JsonValue(bytes, 0, bytes.length), false, 0, 0);
+    return new ChangePositions().of(new JsonValue(bytes, 0, bytes.length), "u", 0, 0);
   }
 
   private static ChangePosition postgres(String db, long millis, long id, Long commit, long lsn) {

@@ -25,7 +25,8 @@ class UpsertDecoderTest {
   /** Returns the event's columns and whether it is a tombstone, or why it is rejected. */
   private static String read(List<Integer> primaryKey, String key, String value) {
     UpsertDecoder decoder =
-        new UpsertDecoder(COLUMNS, primaryKey, KeyDecoder.Style.ANY, ValueParser.DEFAULT, null);
+        new UpsertDecoder(
+            COLUMNS, primaryKey, KeyDecoder.Style.ANY, ValueParser.DEFAULT, null, BareRecords.NONE);
     assertThat(decoder.add(0, record(null, "{\"id\": 1, \"price\": \"none\"}"))).isNotNull();
     String problem = decoder.add(0, record(key, value));
     List<String> rows = new ArrayList<>();

@@ -202,9 +202,21 @@ public final class ViewGraphs {
   /** Returns the graph of an upsert source. */
   public static ViewGraph of(Relation.Source source) {
     Distribution byKey = new Distribution.ByColumns(source.primaryKey());
+    int width = source.columns().size();
+    Edge all = events(source, Upserts.eventTypes(source));
+    Expr endsSnapshot =
+        ExprTrees.predicate(
+            "=",
+            new Expr.ColumnRef(width + Upserts.ENDS_SNAPSHOT, SqlType.BIGINT),
+            new Expr.Literal("1", SqlType.BIGINT));
+    Edge snapshotEnds =
+        all.with(rows ->
+            rows.filter(endsSnapshot)
+                .select(List.of(width + Upserts.TIME_MILLIS, width + Upserts.NOTE)));
     OperatorNode node =
         new OperatorNode.Upserting(
-            new NodeInput(List.of(events(source, Upserts.eventTypes(source))), byKey),
+            new NodeInput(List.of(all), byKey),
+            new NodeInput(List.of(snapshotEnds), new Distribution.Everywhere()),
             new TableId(source.id(), ViewGraph.STORED_PART, false),
             new TableId(source.id(), ViewGraph.FIRST_OPERATOR_PART, false));
     return new ViewGraph(source, node, new Traits(byKey, source.primaryKey(), true));

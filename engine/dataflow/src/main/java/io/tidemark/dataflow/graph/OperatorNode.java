@@ -271,8 +271,18 @@ public sealed interface OperatorNode {
    */
   record LateListing(NodeInput input, TableId table, TableId counter) implements Unary {}
 
-  /** Keeps the current rows of an upsert source, and when its other keys were deleted. */
-  record Upserting(NodeInput input, TableId table, TableId tombstones) implements Unary {}
+  /**
+   * Keeps the current rows of an upsert source, and when its other keys were deleted.
+   *
+   * @param snapshotEnds the time and the note of each snapshot's last row, which reach every shard
+   */
+  record Upserting(NodeInput input, NodeInput snapshotEnds, TableId table, TableId tombstones)
+      implements Unary {
+    @Override
+    public List<NodeInput> inputs() {
+      return List.of(input, snapshotEnds);
+    }
+  }
 
   /**
    * Keeps the rows of a source's table.

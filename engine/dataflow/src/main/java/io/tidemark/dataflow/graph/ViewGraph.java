@@ -85,7 +85,7 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 9 * PARTS, false);
   }
 
-  /** Returns the table that says how far the freeing of a node with this table has come. */
+  /** Returns the table that says how far a node with this table has freed or checked its rows. */
   public static TableId sweepTable(TableId own) {
     return new TableId(own.relation(), own.part() + 12 * PARTS, false);
   }

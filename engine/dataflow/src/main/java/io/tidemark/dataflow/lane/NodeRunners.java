@@ -99,7 +99,9 @@ record NodeRunners(
               row -> {
                 errors.countRejection(task.view());
                 rejections.accept(row);
-              });
+              },
+              new TurnBudget(scheduler, task.view()),
+              lagOf(node.table()));
       case OperatorNode.Following node ->
           new FollowingRunner(
               node,
@@ -211,6 +213,7 @@ record NodeRunners(
       case OperatorNode.Ranking _,
           OperatorNode.Expanding _,
           OperatorNode.Following _,
+          OperatorNode.Upserting _,
           OperatorNode.Closing _,
           OperatorNode.Unnesting _ ->
           Lag.exists(ViewGraph.lagTable(((OperatorNode.Unary) node).table()), state);

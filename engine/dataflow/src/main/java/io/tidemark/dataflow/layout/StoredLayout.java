@@ -25,7 +25,7 @@ public sealed interface StoredLayout
     return switch (graph.nodes().getLast()) {
       case OperatorNode.Grouping grouping ->
           new GroupedLayout(graph.relation(), grouping, graph.output());
-      case OperatorNode.Upserting(NodeInput input, TableId table, _) ->
+      case OperatorNode.Upserting(NodeInput input, _, TableId table, _) ->
           new KeyedLayout(
               graph.relation(),
               table,

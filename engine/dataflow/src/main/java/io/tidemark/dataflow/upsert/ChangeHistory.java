@@ -33,7 +33,9 @@ final class ChangeHistory {
     /** The number of unwatched entries is stored. Release 0.4.0 had none but those. */
     COUNTS_UNWATCHED,
     /** Debezium has read the latest change at a later tick of its clock than the entries. */
-    LATEST_HAS_OWN_TICK;
+    LATEST_HAS_OWN_TICK,
+    /** The number of rows is stored. */
+    COUNTS_ROWS;
 
     @SuppressWarnings("EnumOrdinal")
     private int bit() {
@@ -55,6 +57,9 @@ final class ChangeHistory {
   /** So many entries from the oldest on, also future ones, may follow a tombstone of 0.4.0. */
   private int unwatched;
 
+  /** The key's count by {@link SharedKeys}. */
+  int rows;
+
   /** Decodes what {@link #toBytes} made. No bytes are no history. */
   ChangeHistory(byte[] bytes) {
     if (bytes.length == 0) {
@@ -70,6 +75,10 @@ final class ChangeHistory {
       unwatched = (int) Varints.read(bytes, at);
       at = Varints.skip(bytes, at);
     }
+    if (is(Fact.COUNTS_ROWS)) {
+      rows = (int) Varints.read(bytes, at);
+      at = Varints.skip(bytes, at);
+    }
     for (; at < bytes.length; at += Long.BYTES) {
       micros += Varints.read(bytes, at);
       at = Varints.skip(bytes, at);
@@ -82,11 +91,13 @@ final class ChangeHistory {
   }
 
   byte[] toBytes() {
-    byte[] bytes = new byte[(1 + entries.size()) * (Varints.MAX_BYTES + Long.BYTES)];
+    byte[] bytes = new byte[(2 + entries.size()) * (Varints.MAX_BYTES + Long.BYTES)];
     ByteBuffer out = ByteBuffer.wrap(bytes);
+    set(Fact.COUNTS_ROWS, rows > 0);
     bytes[0] = (byte) (facts | Fact.COUNTS_UNWATCHED.bit());
     int at = Varints.write(bytes, 1, forgottenMicros);
     at = Varints.write(bytes, at, unwatched);
+    at = rows > 0 ? Varints.write(bytes, at, rows) : at;
     long micros = forgottenMicros;
     for (Entry entry : entries) {
       at = Varints.write(bytes, at, entry.micros - micros);

@@ -66,7 +66,8 @@ final class ChangeRepairs {
             changes
                 .computeIfAbsent(
                     key, _ -> new RepeatedChanges(RecordNote.of(stored.notes, key), hasPast))
-                .advance(events.note(row));
+                .advance(
+                    events.note(row), last == NONE ? stored.hasRow(key) : !events.deletes(last));
       }
       if (!follows) {
         unordered.set(key);

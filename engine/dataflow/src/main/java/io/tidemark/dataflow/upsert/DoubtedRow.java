@@ -109,8 +109,11 @@ final class DoubtedRow {
   /** Notes the record that reads of unknown values are to name. */
   void blame(int row, String reason) {
     String event = EventNotes.nameOf(source.name(), events.partition(row), events.offset(row));
-    error =
-        new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, EventNotes.add(reason, event));
+    blame(EventNotes.add(reason, event));
+  }
+
+  void blame(String reason) {
+    error = new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
   }
 
   String firstUnknown() {

@@ -70,6 +70,14 @@ final class PartialUpdates {
     return state.outcome();
   }
 
+  /** Returns a key's stored row as one that may have been deleted. */
+  byte[] withheld(StoredUpserts stored, int key, String reason) {
+    KeyState state = new KeyState(UpsertEvents.NONE, stored, key);
+    state.held.mayBeDeleted = true;
+    state.held.blame(reason);
+    return state.encode();
+  }
+
   private static List<Step> inOrder(UpsertEvents events, List<Integer> rows) {
     rows.sort(Comparator.comparingInt(events::partition).thenComparingLong(events::offset));
     List<Step> steps = new ArrayList<>();
@@ -188,6 +196,14 @@ final class PartialUpdates {
     private void apply(
         Step step, @Nullable RecordNote note, MixedIds.Document document, KeyClaim former) {
       boolean deletes = events.deletes(step.row);
+      if (repeats.leavesAnotherRow(note, deletes, held.exists, !held.mayBeDeleted)) {
+        moveTo(step);
+        held.assumeUnknown();
+        doubts.borrowed.clear();
+        held.mayBeDeleted = true;
+        held.blame(step.row, SharedKeys.REASON);
+        return;
+      }
       BitSet leftOut = events.leftOut(step.row);
       BitSet given = held.givenBy(step.row);
       ids.hold(document, held.exists);
@@ -205,9 +221,7 @@ final class PartialUpdates {
       held.give(step.row, given);
       // The partition that the key has left may yet bring a row.
       repeats.applied(note, deletes, held.exists || step.partition != owner, keepsLentValues);
-      owner = step.partition;
-      isTied &= step.millis <= millis;
-      millis = Math.max(millis, step.millis);
+      moveTo(step);
       held.mayBeDeleted = events.isRejected(step.row);
       if (held.mayBeDeleted) {
         forget(given, step.row);
@@ -217,6 +231,12 @@ final class PartialUpdates {
       if (!doubts.outdated.isEmpty()) {
         reportIncomplete(step.row);
       }
+    }
+
+    private void moveTo(Step step) {
+      owner = step.partition;
+      isTied &= step.millis <= millis;
+      millis = Math.max(millis, step.millis);
     }
 
     private Verdict judge(Step step, @Nullable RecordNote note) {

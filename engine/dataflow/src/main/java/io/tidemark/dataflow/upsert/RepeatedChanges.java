@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.upsert.ChangeHistory.Fact;
 import io.tidemark.plan.source.ChangePosition;
+import io.tidemark.plan.source.ChangePosition.Role;
 import io.tidemark.plan.source.RecordNote;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,11 @@ final class RepeatedChanges {
   }
 
   /** Takes the next record if it is a change that simply applies, and returns whether it is. */
-  boolean advance(@Nullable RecordNote next) {
+  boolean advance(@Nullable RecordNote next, boolean hasRow) {
     ChangePosition position = positionOf(next);
+    if (history.rows > 0 || (hasRow && position != null && position.role() == Role.INSERT)) {
+      return false;
+    }
     if ((position == null || position.isOfSnapshot())
         ? known != null
         : isLatest(position) || judge(position, true) != Verdict.APPLY) {
@@ -152,6 +156,31 @@ final class RepeatedChanges {
   }
 
   /**
+   * Counts a record that is to be applied for {@link SharedKeys}. If it is a delete that leaves the
+   * key a row, or that delete's tombstone, takes it and returns true.
+   */
+  boolean leavesAnotherRow(
+      @Nullable RecordNote next, boolean deletes, boolean hasRow, boolean isSure) {
+    ChangePosition position = positionOf(next);
+    if (position == null) {
+      return deletes
+          && hasRow
+          && history.rows > 0
+          && known != null
+          && !known.isOfSnapshot()
+          && known.role() != Role.INSERT;
+    } else if (!position.isOfSnapshot() && !isLatest(position)) {
+      history.rows =
+          hasRow ? SharedKeys.rowsAfter(history.rows, known, position, deletes, isSure) : 0;
+    }
+    boolean leaves = deletes && history.rows > 0;
+    if (leaves) {
+      applied(next, true, true, true);
+    }
+    return leaves;
+  }
+
+  /**
    * Takes a record that is applied. A delete's tombstone and a snapshot's row are no changes, so
    * they leave the key's position as it is. After a doubt they start the key afresh.
    *
@@ -173,6 +202,8 @@ final class RepeatedChanges {
     if (!isNoChange || history.is(Fact.IN_DOUBT)) {
       moveTo(isTombstone ? placeOfTombstone() : position);
       history.set(Fact.ENDS_IN_TOMBSTONE, isTombstone && known != null);
+    } else if (position != null && known != null) {
+      known = known.as(position.table(), position.snapshot(), known.role());
     } else if (isTombstone && known != null && !isLatest(known.ofNeighbour())) {
       history.set(Fact.HAS_UNLISTED_TOMBSTONES, true);
     }

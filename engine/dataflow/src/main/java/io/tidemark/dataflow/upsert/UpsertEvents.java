@@ -6,11 +6,14 @@ import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A batch of the events that {@link Upserts} describes, in any order. */
 final class UpsertEvents {
+  static final UpsertEvents NONE = new UpsertEvents(new Batch(new Vector[0], 0), 0, new int[0]);
+
   final Batch batch;
   private final int width;
   private final int[] keys;

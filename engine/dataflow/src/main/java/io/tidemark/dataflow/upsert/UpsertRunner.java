@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.upsert;
 
+import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
@@ -11,6 +12,7 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.runner.ActiveRoutes;
 import io.tidemark.dataflow.runner.NodeRunner;
 import io.tidemark.dataflow.runner.ValueChanges;
+import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.storage.ShardWriter;
@@ -34,6 +36,7 @@ public final class UpsertRunner implements NodeRunner {
   private final Relation.Source source;
   private final PartialUpdates partialUpdates;
   private final RowReader reader;
+  private final OmittedRows omitted;
 
   private final CountedRows input;
   private final RowFormat format;
@@ -48,13 +51,19 @@ public final class UpsertRunner implements NodeRunner {
   private int[] latest = {};
 
   public UpsertRunner(
-      OperatorNode.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
+      OperatorNode.Upserting node,
+      Relation source,
+      RowReader reader,
+      Consumer<Batch> rejections,
+      TurnBudget budget,
+      Lag lag) {
     this.node = node;
     this.source = (Relation.Source) source;
     this.reader = reader;
     input = new CountedRows(node.input().types(), node.input().key());
     format = formatOf(node, source);
     partialUpdates = new PartialUpdates(this.source, format, rejections);
+    omitted = new OmittedRows(node, this.source, partialUpdates, reader, budget, lag);
   }
 
   /** Returns the format of rows and tombstones, which end with their partition and time. */
@@ -67,7 +76,15 @@ public final class UpsertRunner implements NodeRunner {
 
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
-    Batch batch = input.decode(inputs.getFirst().keys, inputs.getFirst().values);
+    SnapshotEnds ends = new SnapshotEnds(node.table(), turn.state());
+    if (inputs.getFirst().size() > 0) {
+      apply(turn, inputs.getFirst(), ends, activeRoutes);
+    }
+    omitted.sweep(inputs.getLast(), ends, turn, activeRoutes);
+  }
+
+  private void apply(Turn turn, Records records, SnapshotEnds ends, ActiveRoutes activeRoutes) {
+    Batch batch = input.decode(records.keys, records.values);
     numbers = Scratch.atLeast(numbers, batch.size());
     distinctKeys.clear();
     distinctKeys.intern(format.encodeKeys(batch.columns(), null, batch.size()), numbers);
@@ -79,6 +96,7 @@ public final class UpsertRunner implements NodeRunner {
     int width = source.columns().size();
     UpsertEvents events = new UpsertEvents(batch, width, numbers);
     StoredUpserts stored = new StoredUpserts(format, width, keys, before, tombstones);
+    ends.noteTimes(events);
 
     ChangeRepairs repairs =
         new ChangeRepairs(events, stored, KeyPartitions.spreadKeys(source, events, stored));
@@ -90,7 +108,11 @@ public final class UpsertRunner implements NodeRunner {
     BytesVector rests = encodeLastRecords(events, stored);
     BytesVector after = new BytesVector();
     BytesVector beside = new BytesVector();
+    BytesVector trailing = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
+      if (ends.mayFollow(times[key])) {
+        trailing.addFrom(keys, key);
+      }
       PartialUpdates.Outcome outcome = outcomes.isEmpty() ? null : outcomes.get(key);
       boolean isDeleted = outcome == null ? events.deletes(latest[key]) : outcome.isDeleted();
       BytesVector own = isDeleted ? beside : after;
@@ -111,6 +133,7 @@ public final class UpsertRunner implements NodeRunner {
     }
     storeTombstones(turn.state(), keys, beside);
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
+    omitted.check(trailing, ends, turn.state(), activeRoutes);
   }
 
   /** Each gets its key's greatest time, since the source's key_order may yet be changed. */

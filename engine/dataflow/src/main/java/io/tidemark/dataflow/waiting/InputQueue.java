@@ -136,6 +136,7 @@ public final class InputQueue {
     Records gone = new Records();
     Waiting last = null;
     long left = bytes;
+    int firstWidth = widthOf(0);
     for (int count = 0; !isEmpty(); count++) {
       Waiting next = front().getFirst();
       if (last != null
@@ -146,6 +147,7 @@ public final class InputQueue {
       boolean wasStored = !page.isEmpty();
       last = front().removeFirst();
       left -= last.bytes();
+      firstWidth = last.input == 0 ? last.width : firstWidth;
       inputs.get(last.input).keys.addFrom(last.keys, last.row);
       inputs.get(last.input).values.addFrom(last.values, last.row);
       if (wasStored) {
@@ -155,10 +157,8 @@ public final class InputQueue {
       }
     }
     put(gone);
-    if (last != null
-        && last.width != widthOf(0)
-        && task.node() instanceof OperatorNode.Upserting node) {
-      widen(inputs.getFirst(), last.width, node.input());
+    if (firstWidth != widthOf(0) && task.node() instanceof OperatorNode.Upserting node) {
+      widen(inputs.getFirst(), firstWidth, node.input());
     }
     return inputs;
   }

@@ -27,8 +27,11 @@ public final class Upserts {
   /** The log may have lost the successor of a record from before this time. */
   public static final int WHOLE_SINCE_MILLIS = 6;
 
-  /** Is always 0. The events that earlier releases have left in a queue have a column here. */
-  public static final int UNUSED = 7;
+  /**
+   * Is 1 for the last row that a snapshot has of a table, and else 0. It only routes the event.
+   * Those that earlier releases have left in a queue have other numbers here.
+   */
+  public static final int ENDS_SNAPSHOT = 7;
 
   /**
    * The encoded {@link io.tidemark.plan.source.RecordNote}. NULL if an earlier release read the

@@ -19,6 +19,9 @@ import java.util.Comparator;
  *     not.
  * @param run a hash of the id that Debezium takes at each start, or {@link #NO_RUN} if a change may
  *     be sent twice under one id
+ * @param table a hash of what names the table, which its changes and its snapshots share
+ * @param snapshot a hash of the place in the log at which a snapshot of the whole table has last
+ *     read the row, or {@link #NO_SNAPSHOT}
  */
 public record ChangePosition(
     int log,
@@ -30,10 +33,23 @@ public record ChangePosition(
     long fingerprint,
     boolean isPartial,
     long readMicros,
-    int run) {
+    int run,
+    int table,
+    int snapshot,
+    Role role) {
+  /** What a record tells beyond its own row. Each is stored as its ordinal. */
+  public enum Role {
+    NONE,
+    /** It adds a row, in a database whose rows may share a key for a moment. */
+    INSERT,
+    /** It is the last row that a snapshot has of its table. */
+    SNAPSHOT_END
+  }
+
   public static final long UNKNOWN = -1;
   public static final long NO_FINGERPRINT = 0;
   public static final int NO_RUN = 0;
+  public static final int NO_SNAPSHOT = 0;
 
   private static final Comparator<ChangePosition> IN_LOG =
       Comparator.comparingLong(ChangePosition::change)
@@ -53,7 +69,20 @@ public record ChangePosition(
       long step,
       long fingerprint,
       boolean isPartial) {
-    this(log, micros, transaction, commit, change, step, fingerprint, isPartial, UNKNOWN, NO_RUN);
+    this(
+        log,
+        micros,
+        transaction,
+        commit,
+        change,
+        step,
+        fingerprint,
+        isPartial,
+        UNKNOWN,
+        NO_RUN,
+        log,
+        NO_SNAPSHOT,
+        Role.NONE);
   }
 
   /** Returns the position of a row that a snapshot has read, which has only a time. */
@@ -69,7 +98,19 @@ public record ChangePosition(
 
   public ChangePosition withFingerprint(long other) {
     return new ChangePosition(
-        log, micros, transaction, commit, change, step, other, isPartial, readMicros, run);
+        log,
+        micros,
+        transaction,
+        commit,
+        change,
+        step,
+        other,
+        isPartial,
+        readMicros,
+        run,
+        table,
+        snapshot,
+        role);
   }
 
   public ChangePosition readAt(long otherMicros, int otherRun) {
@@ -83,7 +124,34 @@ public record ChangePosition(
         fingerprint,
         isPartial,
         otherMicros,
-        otherRun);
+        otherRun,
+        table,
+        snapshot,
+        role);
+  }
+
+  public ChangePosition as(int otherTable, int otherSnapshot, Role otherRole) {
+    return new ChangePosition(
+        log,
+        micros,
+        transaction,
+        commit,
+        change,
+        step,
+        fingerprint,
+        isPartial,
+        readMicros,
+        run,
+        otherTable,
+        otherSnapshot,
+        otherRole);
+  }
+
+  /** Goes by the commit or the time where the events do not name their transactions. */
+  public boolean mayShareTransactionWith(ChangePosition other) {
+    return transaction != UNKNOWN
+        ? transaction == other.transaction
+        : micros == other.micros || (commit != UNKNOWN && commit == other.commit);
   }
 
   /** Returns whether Debezium has read this change after another, with no restart between them. */

@@ -33,6 +33,10 @@ public record RecordNote(
   private static final int IS_PARTIAL = 1;
   private static final int HAS_READ_TIME = 2;
   private static final int HAS_RUN = 4;
+  private static final int HAS_TABLE = 8;
+  private static final int HAS_SNAPSHOT = 16;
+  private static final int ROLE_SHIFT = 5;
+  private static final ChangePosition.Role[] ROLES = ChangePosition.Role.values();
 
   /** Is stored with the number of added columns. Release 0.4.0 had only short hashes. */
   private static final int HAS_LONG_HASHES = 1 << 19;
@@ -40,7 +44,7 @@ public record RecordNote(
   private static final IdType[] ID_TYPES = IdType.values();
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
-      3 + 3 * Integer.BYTES + Long.BYTES + 8 * Varints.MAX_BYTES;
+      3 + 5 * Integer.BYTES + Long.BYTES + 8 * Varints.MAX_BYTES;
 
   /** Makes the note of a record that has just been read. */
   public RecordNote(
@@ -117,7 +121,10 @@ public record RecordNote(
         fingerprint,
         (flags & IS_PARTIAL) != 0,
         readMicros,
-        (flags & HAS_RUN) == 0 ? ChangePosition.NO_RUN : in.getInt());
+        (flags & HAS_RUN) == 0 ? ChangePosition.NO_RUN : in.getInt(),
+        (flags & HAS_TABLE) == 0 ? log : in.getInt(),
+        (flags & HAS_SNAPSHOT) == 0 ? ChangePosition.NO_SNAPSHOT : in.getInt(),
+        ROLES[flags >> ROLE_SHIFT]);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -127,6 +134,7 @@ public record RecordNote(
     return bytes;
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public byte[] toBytes() {
     int[] fields = otherFields.entries;
     boolean areShort = otherFields.areShort || fields.length == 0;
@@ -155,17 +163,28 @@ public record RecordNote(
       writeNumber(out, position.step());
       boolean hasReadTime = position.readMicros() > 0;
       boolean hasRun = position.run() != ChangePosition.NO_RUN;
+      boolean hasTable = position.table() != position.log();
+      boolean hasSnapshot = position.snapshot() != ChangePosition.NO_SNAPSHOT;
       out.putLong(position.fingerprint())
           .put(
               (byte)
                   ((position.isPartial() ? IS_PARTIAL : 0)
                       | (hasReadTime ? HAS_READ_TIME : 0)
-                      | (hasRun ? HAS_RUN : 0)));
+                      | (hasRun ? HAS_RUN : 0)
+                      | (hasTable ? HAS_TABLE : 0)
+                      | (hasSnapshot ? HAS_SNAPSHOT : 0)
+                      | (position.role().ordinal() << ROLE_SHIFT)));
       if (hasReadTime) {
         writeNumber(out, position.readMicros());
       }
       if (hasRun) {
         out.putInt(position.run());
+      }
+      if (hasTable) {
+        out.putInt(position.table());
+      }
+      if (hasSnapshot) {
+        out.putInt(position.snapshot());
       }
       writeNumber(out, history.length);
       out.put(history);
