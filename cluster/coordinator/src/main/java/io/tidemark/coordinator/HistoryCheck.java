@@ -53,6 +53,7 @@ final class HistoryCheck {
 
   /** Takes note of a worker whose status has just come. */
   void heard(ClusterState state, NodeId worker) {
+    rollCall.heard(worker);
     if (!vouchedFor && agrees(state, worker)) {
       rollCall.strikeOff(worker);
     }
@@ -65,6 +66,7 @@ final class HistoryCheck {
           .formatted(state.workersAhead());
     }
     rollCall.begin(state.placement(), worker -> agrees(state, worker));
+    rollCall.reach(state.history().latest().epoch(), voters);
     if (state.placement().version() == 0) {
       return "";
     }

@@ -4,6 +4,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.RollCallStatus;
 import io.tidemark.types.NodeId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RollCall {
   private final NodeId self;
-  private final Set<NodeId> lostByOption = new TreeSet<>();
+  private final Set<NodeId> passedOn = new TreeSet<>();
   private final Set<NodeId> lost = new TreeSet<>();
+  private final Set<NodeId> back = new HashSet<>();
   private final Map<NodeId, Boolean> isOverAt = new HashMap<>();
 
   /** Drawn up once, so that no later placement can strike a worker off for its silence. */
@@ -31,13 +33,15 @@ final class RollCall {
   /** Kept, since each report of a thousand workers asks for it. */
   private @Nullable String wait;
 
+  private long firstEpoch = Long.MAX_VALUE;
+
   RollCall(NodeId self) {
     this.self = self;
   }
 
   /** Takes nodes that this one's options say are gone for good, before the list is drawn up. */
   void giveUp(Set<NodeId> nodes) {
-    lostByOption.addAll(nodes);
+    passedOn.addAll(nodes);
     lost.addAll(nodes);
   }
 
@@ -51,6 +55,30 @@ final class RollCall {
       // This node's own worker has the same disk as the log, and so proves nothing.
       awaited.removeIf(agrees.or(lost::contains).or(self::equals));
     }
+  }
+
+  /** Nobody's word holds against a worker that has been heard, since it may witness commits. */
+  void heard(NodeId worker) {
+    back.add(worker);
+    passedOn.remove(worker);
+    lost.remove(worker);
+  }
+
+  /**
+   * Takes the last epoch of a log that has caught up. Once commits go on, the operator's word is no
+   * longer passed on: paused or cut off, this node would miss a worker's return.
+   */
+  void reach(long epoch, List<NodeId> voters) {
+    firstEpoch = Math.min(firstEpoch, epoch);
+    if (!passedOn.isEmpty() && epoch > firstEpoch && isOverAtMajority(voters)) {
+      passedOn.clear();
+    }
+  }
+
+  private boolean isOverAtMajority(List<NodeId> voters) {
+    Predicate<NodeId> isOver =
+        voter -> voter.equals(self) ? status().isOver() : isOverAt.getOrDefault(voter, false);
+    return voters.stream().filter(isOver).count() > voters.size() / 2;
   }
 
   void strikeOff(NodeId worker) {
@@ -70,14 +98,18 @@ final class RollCall {
   }
 
   RollCallStatus status() {
-    return new RollCallStatus(awaited != null && awaited.isEmpty(), List.copyOf(lostByOption));
+    return new RollCallStatus(awaited != null && awaited.isEmpty(), List.copyOf(passedOn));
   }
 
   void accept(NodeId coordinator, RollCallStatus status) {
     if (!coordinator.equals(self)) {
       isOverAt.put(coordinator, status.isOver());
-      lost.addAll(status.lostWorkers());
-      status.lostWorkers().forEach(this::strikeOff);
+      for (NodeId worker : status.lostWorkers()) {
+        if (!back.contains(worker)) {
+          lost.add(worker);
+          strikeOff(worker);
+        }
+      }
     }
   }
 

@@ -352,7 +352,7 @@ public sealed interface ToCoordinator {
    * The part of a heartbeat about the workers that a coordinator must hear after its start.
    *
    * @param isOver whether it waits for none any more
-   * @param lostWorkers those that its options say not to wait for
+   * @param lostWorkers those that its options say not to wait for, until commits go on
    */
   record RollCallStatus(boolean isOver, List<NodeId> lostWorkers) {}
 
