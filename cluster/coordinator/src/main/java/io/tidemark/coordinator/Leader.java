@@ -196,7 +196,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     sinks = new SinkSupervisor(platform, state, workers, author);
     sinkChecks =
         new SinkChecks(clock, state, connectors, backups, sinks, this::submitChecked, this::append);
-    schemaReviews = new SchemaReviews(connectors, proposer, migration);
+    schemaReviews = new SchemaReviews(connectors, watch, proposer, migration);
     listAmendments = new ListAmendments(connectors, watch, proposer, migration);
     proposer.completeWith(
         (before, after) -> listAmendments.complete(before, after, state.history().latest()));

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.sources.SourceWatch;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
@@ -31,12 +32,14 @@ import java.util.stream.Stream;
  */
 final class SchemaReviews {
   private final Connectors connectors;
+  private final SourceWatch watch;
   private final Proposer proposer;
   private final Migration migration;
   private final Map<Relation.Source, SchemaSurvey> surveys = new HashMap<>();
 
-  SchemaReviews(Connectors connectors, Proposer proposer, Migration migration) {
+  SchemaReviews(Connectors connectors, SourceWatch watch, Proposer proposer, Migration migration) {
     this.connectors = connectors;
+    this.watch = watch;
     this.proposer = proposer;
     this.migration = migration;
   }
@@ -51,7 +54,7 @@ final class SchemaReviews {
     surveys.keySet().retainAll(Set.copyOf(due));
     for (Relation.Source source : due) {
       Findings found =
-          surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source));
+          watch.attempt(source, () -> surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source)));
       if (found != null) {
         review(source, found);
       }

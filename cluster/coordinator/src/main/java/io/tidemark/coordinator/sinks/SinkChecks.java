@@ -92,7 +92,13 @@ public final class SinkChecks {
       return new Held(request, clock.nanos(), epoch, List.of(), List.of());
     }
     List<SinkDrops.Doomed> doomed = drops.doomedBy(define.ddl());
-    return new Held(request, clock.nanos(), epoch, checksOf(define.ddl().parts(), doomed), doomed);
+    List<Check> checks;
+    try {
+      checks = checksOf(define.ddl().parts(), doomed);
+    } catch (RuntimeException | StackOverflowError e) {
+      checks = List.of(Check.decided(Optional.of("the statement could not be checked: " + e)));
+    }
+    return new Held(request, clock.nanos(), epoch, checks, doomed);
   }
 
   /** Passes on the requests that can be decided. */

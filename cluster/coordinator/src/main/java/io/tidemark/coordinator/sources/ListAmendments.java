@@ -46,8 +46,9 @@ public record ListAmendments(
       if (source.files() != null
           && before.find(source.id()).orElse(null) instanceof Relation.Source earlier
           && !earlier.options().equals(source.options())) {
+        int counters = countersBefore(source, catalog, committed);
         SourceMonitor.Amendment amendment =
-            connectors.amendment(source, countersBefore(source, catalog, committed));
+            watch.attempt(earlier, () -> connectors.amendment(source, counters));
         catalog = amendment == null ? catalog : amended(catalog, amendment);
       }
     }

@@ -180,7 +180,7 @@ public final class Resumptions {
       Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
     try {
       return decide(resume, source, sinceMillis);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       return new Refuse("source %s cannot go on: %s".formatted(source.name(), e));
     }
   }

@@ -73,6 +73,18 @@ final class SourceGuard {
     return own == null ? null : guarding(SourceMonitor.Listing.class, own, standIn);
   }
 
+  /** Makes any other call of the connector, and returns null if that throws. */
+  <T> @Nullable T attempt(Supplier<@Nullable T> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException | StackOverflowError e) {
+      if (fault == null) {
+        fail(e);
+      }
+      return null;
+    }
+  }
+
   /** Returns the keeper without its guard, for those who need its class. */
   ProgressKeeper ownKeeper() {
     return fault == null ? ownKeeper : UNCHANGING;

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -151,6 +152,12 @@ public final class SourceWatch implements AutoCloseable {
     archives.compute(
         source.id(), (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
     return connectors.monitor(source);
+  }
+
+  /** Calls a source's connector. If that throws, it returns null, and the source is stopped. */
+  public <T> @Nullable T attempt(Relation.Source source, Supplier<@Nullable T> call) {
+    begin(source);
+    return requireNonNull(watched.get(source.id())).guard.attempt(call);
   }
 
   /** Returns whether a connector has thrown, so that the epochs under way must not commit. */

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.sources;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a stopped source could go on, by opening a reader as a worker would. */
 public final class TrialRead implements SourceReader.Sink, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TrialRead.class);
+
   private final SourceReader reader;
   private final long[] starts;
   private final int[] partitions;
@@ -78,6 +82,10 @@ public final class TrialRead implements SourceReader.Sink, AutoCloseable {
 
   @Override
   public void close() {
-    reader.close();
+    try {
+      reader.close();
+    } catch (RuntimeException e) {
+      LOG.error("The reader of a trial has failed to close", e);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import java.util.Optional;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -51,12 +52,15 @@ public final class TruncationChecks {
   public Verdict check(RelationId build, Move move, boolean early, Supplier<TrialRead> begin) {
     Check check = new Check(build, move, early);
     if (!verdicts.containsKey(check)) {
-      Trial trial = trials.computeIfAbsent(check, _ -> new Trial(begin.get(), clock.nanos()));
-      Verdict verdict = verdictOf(trial);
+      Verdict verdict;
+      try {
+        verdict = verdictOf(trials.computeIfAbsent(check, _ -> new Trial(begin.get(), clock.nanos())));
+      } catch (RuntimeException | StackOverflowError e) {
+        verdict = new Unreadable("internal error (" + e + ")");
+      }
       if (verdict != Answer.PENDING) {
         verdicts.put(check, verdict);
-        trials.remove(check);
-        trial.read.close();
+        Optional.ofNullable(trials.remove(check)).ifPresent(trial -> trial.read.close());
       }
     }
     return verdicts.getOrDefault(check, Answer.PENDING);
