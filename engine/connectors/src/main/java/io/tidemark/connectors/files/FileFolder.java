@@ -1,5 +1,7 @@
 package io.tidemark.connectors.files;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.runtime.ObjectStore;
@@ -8,7 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,14 +31,19 @@ record FileFolder(FilePlace place, ObjectStore store) {
    *
    * @param files in the order of their names, but for those that writers mean to hide
    */
-  record Listing(List<ObjectStore.Version> files, JobMarks marks) {}
+  record Listing(List<ObjectStore.Version> files, JobMarks marks) {
+    /** Returns the place of the file of a name, or a negative number. */
+    int indexOf(String name) {
+      return Collections.binarySearch(Lists.transform(files, ObjectStore.Version::name), name);
+    }
+  }
 
   static boolean isHidden(String name, FilePlace place) {
     return HIDDEN.matcher(name.substring(place.name().length())).find();
   }
 
-  /** Shows each file to one who may refuse it, before that takes memory. */
-  Listing list(Consumer<ObjectStore.Version> admit) {
+  /** Shows each file to one who may refuse it, or give an equal one that takes no new memory. */
+  Listing list(UnaryOperator<ObjectStore.Version> admit) {
     JobMarks marks = new JobMarks(place);
     List<ObjectStore.Version> files = new ArrayList<>();
     store.walk(
@@ -48,8 +55,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
                 "%s belongs to a table of Delta Lake, Hudi or Iceberg, whose files also hold deleted rows; export the table as plain Parquet"
                     .formatted(place.urlOf(object.name())));
           } else if (FilePlace.isParquet(object.name()) && !isHidden(object.name(), place)) {
-            admit.accept(object);
-            files.add(object);
+            files.add(admit.apply(object));
             checkCount(files.size());
           }
           // A URL that names one file asks for just that.
@@ -76,7 +82,7 @@ record FileFolder(FilePlace place, ObjectStore store) {
   }
 
   private List<ObjectStore.Version> listOnce() {
-    Listing listing = list(_ -> {});
+    Listing listing = list(object -> object);
     JobMarks.Gaps gaps = listing.marks.gaps(_ -> false);
     Stream.concat(
             Stream.of(gaps.ofExports()), listing.files.stream().map(file -> gaps.of(file.name())))

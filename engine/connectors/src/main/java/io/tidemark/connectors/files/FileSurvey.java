@@ -1,5 +1,9 @@
 package io.tidemark.connectors.files;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
@@ -90,10 +94,7 @@ final class FileSurvey {
   private Result compare(
       FileLog log, long[] offsets, int countersBefore, boolean retries, BooleanSupplier isOver) {
     boolean isCounted = countersBefore > 0;
-    SortedMap<String, ObjectStore.Version> present = new TreeMap<>();
-    AtomicLong seenBytes = new AtomicLong();
-    FileFolder.Listing listing =
-        folder.list(object -> room.require(seenBytes.addAndGet(ListRoom.bytesOf(object))));
+    FileFolder.Listing listing = list(log);
     if (listing.files().isEmpty()) {
       log.files.stream()
           .filter(known -> known.fate() == FoundFile.Fate.PRESENT)
@@ -102,11 +103,8 @@ final class FileSurvey {
           .findFirst()
           .ifPresent(folder::requireMounted);
     }
-    listing.files().stream()
-        .filter(object -> !source.skipped().has(object.name()))
-        .forEach(object -> present.put(object.name(), object));
     // Other contents under a listed name are a new file, so the list can have a name twice.
-    SortedMap<String, ObjectStore.Version> fresh = new TreeMap<>(present);
+    BitSet matched = new BitSet();
     BitSet unread = log.unreadAt(offsets);
     ListRevision next =
         new ListRevision(
@@ -118,13 +116,14 @@ final class FileSurvey {
       if (known.isVoid()) {
         continue;
       }
-      ObjectStore.Version now = present.get(known.name());
+      int place = listing.indexOf(known.name());
+      ObjectStore.Version now = place < 0 ? null : listing.files().get(place);
       if (source.skipped().has(known.name()) || (now == null && unread.get(i) && !isCounted)) {
         next.strike(i);
       } else if (now == null) {
         next.miss(i);
       } else if (now.equals(known.object())) {
-        fresh.remove(now.name());
+        matched.set(place);
       } else {
         changed.put(i, now);
         if (unread.get(i)) {
@@ -133,14 +132,15 @@ final class FileSurvey {
       }
     }
 
-    Set<ObjectStore.Version> wanted = new HashSet<>(fresh.values());
-    wanted.addAll(changed.values());
-    opened.keySet().retainAll(wanted);
-    damaged.keySet().retainAll(retries ? Set.of() : wanted);
-    damaged.values().removeIf(failure -> !failure.isLoss());
+    SortedMap<String, ObjectStore.Version> fresh = new TreeMap<>();
+    IntStream.range(0, listing.files().size())
+        .filter(place -> !matched.get(place))
+        .mapToObj(listing.files()::get)
+        .filter(object -> !source.skipped().has(object.name()))
+        .forEach(object -> fresh.put(object.name(), object));
+    keepOnly(Stream.concat(fresh.values().stream(), changed.values().stream()), retries);
     // A view that is yet to start can fail instead, and so needs no proof.
     openAll(Set.copyOf(changed.values()), object -> isCounted && awaited.contains(object), isOver);
-    uploads.keepOnly(wanted);
     List<ObjectStoreFailure> failures = new ArrayList<>();
     changed.forEach((i, object) -> {
       FoundFile known = log.files.get(i);
@@ -170,11 +170,7 @@ final class FileSurvey {
     room.require(
         ListRoom.bytesOf(log.files) + fresh.values().stream().mapToLong(ListRoom::bytesOf).sum());
 
-    Set<String> listed = new HashSet<>();
-    next.files.stream().filter(file -> !file.isVoid()).forEach(file -> listed.add(file.name()));
-    listed.removeAll(fresh.keySet());
-    JobMarks.Gaps gaps =
-        listing.marks().gaps(name -> source.skipped().has(name) || listed.contains(name));
+    JobMarks.Gaps gaps = gapsIn(listing, next.files, fresh.keySet());
     Stream.concat(Stream.ofNullable(gaps.ofExports()), fresh.keySet().stream().map(gaps::of))
         .filter(Objects::nonNull)
         .findFirst()
@@ -195,6 +191,43 @@ final class FileSurvey {
         next.files.equals(log.files) ? null : FileLog.pack(next.files),
         next.doubts(),
         failures.isEmpty() ? null : failures.getFirst());
+  }
+
+  /** A file that is known takes no memory a second time. */
+  private FileFolder.Listing list(FileLog log) {
+    Comparator<ObjectStore.Version> order =
+        Comparator.comparing(ObjectStore.Version::name)
+            .thenComparing(ObjectStore.Version::version)
+            .thenComparingLong(ObjectStore.Version::bytes);
+    List<ObjectStore.Version> known =
+        Stream.concat(log.files.stream().map(FoundFile::object), opened.keySet().stream())
+            .sorted(order)
+            .toList();
+    AtomicLong seenBytes = new AtomicLong();
+    return folder.list(object -> {
+      room.require(seenBytes.addAndGet(ListRoom.bytesOf(object)));
+      int place = Collections.binarySearch(known, object, order);
+      return place < 0 ? object : known.get(place);
+    });
+  }
+
+  private void keepOnly(Stream<ObjectStore.Version> objects, boolean retries) {
+    Set<ObjectStore.Version> wanted = objects.collect(Collectors.toSet());
+    opened.keySet().retainAll(wanted);
+    damaged.keySet().retainAll(retries ? Set.of() : wanted);
+    damaged.values().removeIf(failure -> !failure.isLoss());
+    uploads.keepOnly(wanted);
+  }
+
+  private JobMarks.Gaps gapsIn(
+      FileFolder.Listing listing, List<FoundFile> files, Set<String> fresh) {
+    List<String> listed =
+        files.stream().filter(file -> !file.isVoid()).map(FoundFile::name).sorted().toList();
+    return listing
+        .marks()
+        .gaps(name ->
+            source.skipped().has(name)
+                || (Collections.binarySearch(listed, name) >= 0 && !fresh.contains(name)));
   }
 
   private ObjectStoreFailure damageOf(ObjectStore.Version object, boolean hasChanged) {

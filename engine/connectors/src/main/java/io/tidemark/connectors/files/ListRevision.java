@@ -1,5 +1,8 @@
 package io.tidemark.connectors.files;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Arrays;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidemark.connectors.SourceMonitor.Doubt;
@@ -85,8 +88,11 @@ final class ListRevision {
   /** Ends the revision with the files that the list lacks. */
   void finish(List<FileInspector.Finding> found, Repeats repeats) {
     ListMultimap<FoundFile.Likeness, Integer> alike = ArrayListMultimap.create();
+    Predicate<FoundFile> mayHaveLike = likesAmong(found);
     for (int i = 0; i < files.size(); i++) {
-      alike.put(files.get(i).likeness(), i);
+      if (mayHaveLike.test(files.get(i))) {
+        alike.put(files.get(i).likeness(), i);
+      }
     }
     List<FileInspector.Finding> fresh =
         found.stream().filter(each -> !followsMove(each.file(), alike)).toList();
@@ -114,7 +120,9 @@ final class ListRevision {
               || isRewrite(file, left)
               || isCompaction(file, origins.get(file.object())))) {
         doubtStruck(file, copies, left);
-        copies.add(files.size());
+        if (mayHaveLike.test(file)) {
+          copies.add(files.size());
+        }
         files.add(file);
         taken.add(each);
       }
@@ -123,6 +131,21 @@ final class ListRevision {
     for (int i = 0; i < listed; i++) {
       settle(i);
     }
+  }
+
+  /** Nearly all files are like no other, and so need no room in a map. */
+  private Predicate<FoundFile> likesAmong(List<FileInspector.Finding> found) {
+    int[] hashes =
+        Stream.concat(files.stream(), found.stream().map(FileInspector.Finding::file))
+            .mapToInt(file -> file.likeness().hashCode())
+            .sorted()
+            .toArray();
+    int[] repeated =
+        IntStream.range(1, hashes.length)
+            .filter(i -> hashes[i] == hashes[i - 1])
+            .map(i -> hashes[i])
+            .toArray();
+    return file -> Arrays.binarySearch(repeated, file.likeness().hashCode()) >= 0;
   }
 
   /** Returns why the first file was left out that may repeat another, if any was. */

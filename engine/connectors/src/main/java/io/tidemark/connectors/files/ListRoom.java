@@ -8,8 +8,8 @@ import io.tidemark.types.MemoryPool;
 import java.util.List;
 
 /**
- * Bounds the lists of all sources together, since each node that reads them keeps them on its heap,
- * and a look takes as much again. Safe from any thread.
+ * Bounds the lists of all sources together, since each node that reads them keeps them on its heap.
+ * A look takes little more, but for the files that are new. Safe from any thread.
  */
 final class ListRoom {
   /** What a listed file takes besides its texts and groups, packed and unpacked. */
@@ -25,7 +25,7 @@ final class ListRoom {
 
   /** Takes the pool of all that sources fetch, only for its size. */
   ListRoom(MemoryPool fetches) {
-    limitBytes = fetches.limitBytes();
+    limitBytes = 2 * fetches.limitBytes();
   }
 
   static ListRoom of(SourceType.Surroundings node) {

@@ -25,6 +25,10 @@ public record ValueRanges(ImmutableLongArray triples) {
   /** A source's list has them for each file. */
   private static final int MOST_FIELDS = 6;
 
+  public ValueRanges {
+    triples = triples.trimmed();
+  }
+
   /** Takes the folders' values, and the first fields of whole numbers or times without a NULL. */
   public static ValueRanges of(FileColumns columns) {
     return ParquetInput.naming(

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ListRoomTest {
   @AutoClose private final RealSurroundings node = new RealSurroundings();
   private final MemoryStore store = node.objectStore(Map.of());
-  private final ListRoom room = new ListRoom(new MemoryPool(1 << 20));
+  private final ListRoom room = new ListRoom(new MemoryPool(1 << 19));
   private final Relation.Source definition =
       Sources.source(
           List.of(new Column("id", SqlType.BIGINT)),
@@ -55,6 +55,15 @@ class ListRoomTest {
     assertThat(look(claim, log).files()).isNull();
     store.objects.put("new.parquet", new byte[0]);
     assertThatThrownBy(() -> look(claim, log)).hasMessageContaining("too many files");
+  }
+
+  @Test
+  void aHeapOf256MegabytesHasRoomForTheMostFiles() {
+    ObjectStore.Version typical = new ObjectStore.Version("n".repeat(150), 1, "v".repeat(34));
+    ListRoom.Claim claim = new ListRoom(new MemoryPool(64 << 20)).claim(source.place());
+
+    claim.require(FileFolder.MOST_FILES * ListRoom.bytesOf(typical));
+    assertThatThrownBy(() -> claim.require(129 << 20)).hasMessageContaining("too many files");
   }
 
   @Test
