@@ -10,4 +10,4 @@
 
 **Test.** `MirrorsTest`, and `ThrowingPartsTest`, in which each method of a connector throws in turn.
 
-**What is left.** The comparison of a compacted topic's keys and the reviews of schemas call their connectors without this guard. No input is known that makes them throw.
+**Later.** The reviews of schemas and the amendment of a list go through the guard too. A trial before a move that throws counts as unreadable, and a check of a sink that throws refuses its statement. `ThrowingConnectorTest` and `ThrowingPartsTest` show these. No input is known that makes them throw. The comparison of a compacted topic's keys and the release of a slot need no guard: they run on threads of their own, and are tried again.

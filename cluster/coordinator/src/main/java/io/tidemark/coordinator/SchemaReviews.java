@@ -1,11 +1,11 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.sources.SourceWatch;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SchemaSurvey.Findings;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.plan.catalog.Catalog;
@@ -54,7 +54,12 @@ final class SchemaReviews {
     surveys.keySet().retainAll(Set.copyOf(due));
     for (Relation.Source source : due) {
       Findings found =
-          watch.attempt(source, () -> surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source)));
+          watch.attempt(
+              source,
+              () ->
+                  surveys
+                      .computeIfAbsent(source, connectors::survey)
+                      .poll(() -> questionsAbout(source)));
       if (found != null) {
         review(source, found);
       }

@@ -32,6 +32,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     implements Connectors {
   @Override
   public SinkTarget target(Sink sink) {
+    mayThrow(logs.get(sink.topic()), "target");
     return topics.target(sink);
   }
 

@@ -1,12 +1,14 @@
 package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +65,17 @@ class ThrowingPartsTest {
     define("ALTER SOURCE cheques RESUME");
     simulation.runFor(Duration.ofSeconds(65));
     assertThat(query("TABLE all_cheques")).containsExactly("3");
+  }
+
+  @Test
+  void aSinkWhoseCheckThrowsIsRefused() {
+    cheques.throwing.add("target");
+
+    assertThatThrownBy(() ->
+            define(
+                "CREATE SINK out FROM notes WITH (connector = 'simulated', topic = 'cheques', envelope = 'upsert', key = 'id')"))
+        .hasMessageContaining("a bug in target");
+    assertThat(query("SELECT count(*) FROM notes")).containsExactly("0");
   }
 
   private void appendToBoth() {

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
@@ -14,6 +12,8 @@ import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds out whether a stopped source could go on, by opening a reader as a worker would. */
 public final class TrialRead implements SourceReader.Sink, AutoCloseable {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import java.util.Optional;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -54,7 +54,8 @@ public final class TruncationChecks {
     if (!verdicts.containsKey(check)) {
       Verdict verdict;
       try {
-        verdict = verdictOf(trials.computeIfAbsent(check, _ -> new Trial(begin.get(), clock.nanos())));
+        verdict =
+            verdictOf(trials.computeIfAbsent(check, _ -> new Trial(begin.get(), clock.nanos())));
       } catch (RuntimeException | StackOverflowError e) {
         verdict = new Unreadable("internal error (" + e + ")");
       }

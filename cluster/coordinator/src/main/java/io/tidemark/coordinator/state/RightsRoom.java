@@ -1,15 +1,18 @@
 package io.tidemark.coordinator.state;
 
+import com.google.common.collect.Sets;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogBuilder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.Access;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
@@ -18,11 +21,14 @@ import java.util.function.ToLongFunction;
  * What does not make it larger is never refused.
  */
 final class RightsRoom {
-  /** Each role of a node decodes a new catalog beside the ones that it has. */
+  /** A node has the log's catalog, the last few that it has received, and their bytes. */
   private static final int HEAP_PER_ENCODED_BYTE = 16;
 
   /** What an entry takes in a copy of a map, or of the roles with their index. */
   private static final int ENTRY_BYTES = 64;
+
+  /** Lists of privileges are more compact, and equal ones are shared. */
+  private static final int HOLDERS_PER_ENTRY = 4;
 
   private RightsRoom() {}
 
@@ -51,17 +57,23 @@ final class RightsRoom {
                 .formatted(Math.ceilDiv(copies, 1 << 20), least.node().name()));
   }
 
+  /** A short comment counts for more, since it takes an entry of a map and two strings. */
   private static long encodedBytes(Catalog catalog) {
     CatalogBuilder rest =
         catalog.removing(catalog.userRelations().stream().map(Relation::id).toList()).next();
-    return Codec.encode(
-            rest.version(0).nextId(0).access(catalog.access()).grants(catalog.grants()).build())
-        .length;
+    Access access = catalog.access();
+    long comments = access.comments().values().stream().mapToLong(Map::size).sum();
+    return ENTRY_BYTES / 2 * comments
+        + Codec.encodedLength(
+            rest.version(0).nextId(0).access(access).grants(catalog.grants()).build());
   }
 
   /** Catalogs share their entries, but not a map or list in which one has changed. */
   private static long copiedBytes(List<Catalog> held) {
     long entries = 0;
+    Set<Map<String, String>> lists = Sets.newIdentityHashSet();
+    ToLongFunction<Acl> entriesOfList =
+        acl -> lists.add(acl.letters()) ? Math.ceilDiv(acl.letters().size(), HOLDERS_PER_ENTRY) : 0;
     for (int i = 1; i < held.size(); i++) {
       Catalog earlier = held.get(i - 1);
       Catalog later = held.get(i);
@@ -69,8 +81,9 @@ final class RightsRoom {
       Access now = later.access();
       entries +=
           (earlier.users().equals(later.users()) ? 0 : earlier.users().size())
-              + copied(old.relations(), now.relations(), acl -> acl.letters().size())
-              + copied(old.ownSchemas(), now.ownSchemas(), each -> each.acl().letters().size())
+              + copied(old.relations(), now.relations(), entriesOfList)
+              + copied(
+                  old.ownSchemas(), now.ownSchemas(), each -> entriesOfList.applyAsLong(each.acl()))
               + copied(old.comments(), now.comments(), RightsRoom::entriesOfComments)
               + copied(old.onDatabase().letters(), now.onDatabase().letters(), _ -> 0);
     }

@@ -15,8 +15,10 @@ import io.tidemark.plan.rights.Schema;
 import io.tidemark.plan.rights.User;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -128,6 +130,43 @@ class CatalogGrowthTest {
 
   private static FileList.Part firstPartOf(Catalog catalog) {
     return requireNonNull(catalog.sources().getFirst().files()).parts().getFirst();
+  }
+
+  @Test
+  void messagesShareACatalogsBytesAndReceiversItsParts() {
+    Catalog bare = withFiles(1);
+    Catalog catalog = bare.withAccess(bare.access().commenting(TABLE, "", "x".repeat(10_000)));
+    List<byte[]> first = new ArrayList<>();
+    List<byte[]> second = new ArrayList<>();
+    byte[] body = MessageCodec.encode(catalog, first);
+    var _ = MessageCodec.encode(catalog, second);
+    Catalog received = MessageCodec.decode(body, first, Catalog.class);
+    Catalog later = sent(catalog.withUser("ann", new User("ann", false, null, true, 1)));
+
+    assertThat(second).isNotEmpty().zipSatisfy(first, (a, b) -> assertThat(a).isSameAs(b));
+    assertThat(Codec.encode(received)).isEqualTo(Codec.encode(catalog));
+    assertThat(sent(catalog)).isSameAs(received);
+    assertThat(later.get(TABLE)).isSameAs(received.get(TABLE));
+    assertThat(commentIn(later)).isSameAs(commentIn(received));
+  }
+
+  private static Catalog sent(Catalog catalog) {
+    return MessageCodec.decode(MessageCodec.encode(catalog), List.of(), Catalog.class);
+  }
+
+  private static String commentIn(Catalog catalog) {
+    return catalog.access().comments().get(TABLE).get("");
+  }
+
+  @Test
+  void equalListsOfPrivilegesAreOneUnlessTheirOrdersDiffer() {
+    List<String> roles = IntStream.range(0, 3000).mapToObj(i -> "u" + i).toList();
+    Acl acl = Acl.NONE.changing(true, roles, List.of(Privilege.SELECT));
+    Acl reversed = Acl.NONE.changing(true, roles.reversed(), List.of(Privilege.SELECT));
+
+    assertThat(Codec.decode(Codec.encode(acl), Acl.class).letters()).isSameAs(acl.letters());
+    assertThat(reversed.letters().keySet()).containsExactlyElementsOf(roles.reversed());
+    assertThat(roles).allMatch(acl::mentions).noneMatch(role -> acl.mentions(role + "x"));
   }
 
   @Test

@@ -33,7 +33,7 @@ public final class ProtocolVersion {
    * rows, keys, operators' state or deltas, the hash of shards, the result of a function, or the
    * order of a message's fields of one type.
    */
-  private static final int REVISION = 6;
+  private static final int REVISION = 7;
 
   /** What travels by position, so that Java's names play no part. */
   private static final List<Class<?>> MESSAGES =

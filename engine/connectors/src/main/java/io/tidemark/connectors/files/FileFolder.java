@@ -1,17 +1,17 @@
 package io.tidemark.connectors.files;
 
 import com.google.common.collect.Lists;
-import java.util.Collections;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

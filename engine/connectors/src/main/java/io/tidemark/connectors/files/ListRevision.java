@@ -1,8 +1,5 @@
 package io.tidemark.connectors.files;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Arrays;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidemark.connectors.SourceMonitor.Doubt;
@@ -11,13 +8,16 @@ import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

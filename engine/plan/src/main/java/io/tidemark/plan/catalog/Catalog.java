@@ -7,6 +7,7 @@ import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.Roles;
 import io.tidemark.plan.rights.User;
+import io.tidemark.types.Bulky;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
@@ -59,7 +60,8 @@ public record Catalog(
     int clusterVersion,
     List<BackupDefinition> backups,
     int timeResets,
-    Access access) {
+    Access access)
+    implements Bulky {
   /** The shard that holds users' tables, and whose leader takes all writes. */
   public static final int TABLES_SHARD = 0;
 

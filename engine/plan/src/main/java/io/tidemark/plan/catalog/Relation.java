@@ -10,6 +10,7 @@ import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.source.FileList;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WayOn;
+import io.tidemark.types.Bulky;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of the catalog. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Relation extends WayOn.Subject {
+public sealed interface Relation extends WayOn.Subject, Bulky {
   RelationId id();
 
   RelationHeader header();

@@ -1,5 +1,6 @@
 package io.tidemark.plan.rights;
 
+import io.tidemark.types.Bulky;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,9 +13,9 @@ import java.util.stream.Stream;
  * Who holds which privileges on one object, in the order of their first grants. The owner is listed
  * like anybody else, and counts as the grantor of all.
  *
- * @param letters each role's privileges, as PostgreSQL writes them. It is never changed.
+ * @param letters each role's privileges, as PostgreSQL writes them.
  */
-public record Acl(Map<String, String> letters) {
+public record Acl(Map<String, String> letters) implements Bulky {
   /** The name under which PUBLIC is listed. */
   public static final String EVERYBODY = "";
 
@@ -22,6 +23,10 @@ public record Acl(Map<String, String> letters) {
 
   /** One role's privileges. */
   public record Holder(String role, List<Privilege> privileges) {}
+
+  public Acl {
+    letters = HolderMap.of(letters);
+  }
 
   public static Acl of(String role, Collection<Privilege> privileges) {
     return NONE.changing(true, role, privileges);

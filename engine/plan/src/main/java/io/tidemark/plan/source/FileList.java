@@ -3,12 +3,11 @@ package io.tidemark.plan.source;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.lang.ref.WeakReference;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
  */
 public record FileList(@JsonProperty("packed") Part first, List<Part> more) {
   private static final Part UNCHANGED = new Part(new byte[0]);
-  private static final Map<Part, WeakReference<Part>> SHARED = new WeakHashMap<>();
+  private static final Interner<Part> SHARED = Interners.newWeakInterner();
 
   /** Some files in a row. */
   public record Part(@JsonValue byte[] packed) {
@@ -39,8 +38,8 @@ public record FileList(@JsonProperty("packed") Part first, List<Part> more) {
   }
 
   public FileList {
-    first = shared(first);
-    more = more.stream().map(FileList::shared).toList();
+    first = SHARED.intern(first);
+    more = more.stream().map(SHARED::intern).toList();
   }
 
   /** Takes at least one part. */
@@ -50,11 +49,6 @@ public record FileList(@JsonProperty("packed") Part first, List<Part> more) {
 
   public List<Part> parts() {
     return Stream.concat(Stream.of(first), more.stream()).toList();
-  }
-
-  private static synchronized Part shared(Part part) {
-    Part known = SHARED.computeIfAbsent(part, WeakReference::new).get();
-    return known == null ? part : known;
   }
 
   /** Returns it with empty parts for those that an earlier list has in the same places. */

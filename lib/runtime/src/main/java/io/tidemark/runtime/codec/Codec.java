@@ -3,9 +3,11 @@ package io.tidemark.runtime.codec;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.io.CountingOutputStream;
 import io.tidemark.types.Compaction;
 import io.tidemark.types.Shareable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -44,6 +46,13 @@ public final class Codec {
 
   public static byte[] encode(Object value) {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Returns the length of what {@link #encode} would, without the memory for that. */
+  public static long encodedLength(Object value) {
+    CountingOutputStream out = new CountingOutputStream(OutputStream.nullOutputStream());
+    MAPPER.writeValue(out, value);
+    return out.getCount();
   }
 
   /**

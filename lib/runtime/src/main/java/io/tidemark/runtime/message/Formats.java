@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.codec.Members;
+import io.tidemark.types.Bulky;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -64,7 +65,8 @@ final class Formats {
 
   private static Format ofClass(Class<?> type) {
     if (type.isRecord()) {
-      return new RecordFormat(type);
+      Format plain = new RecordFormat(type);
+      return Bulky.class.isAssignableFrom(type) ? new BulkyFormat(plain) : plain;
     } else if (type.isEnum()) {
       List<Enum<?>> constants = Members.constants(type);
       return format(
@@ -79,9 +81,7 @@ final class Formats {
       case "boolean", "Boolean" -> format(Sink::flag, Source::flag);
       case "double", "Double" -> format(Sink::fraction, Source::fraction);
       case "String" ->
-          format(
-              (Sink out, String value) -> out.bytes(value.getBytes(UTF_8)),
-              in -> new String(in.bytes(), UTF_8));
+          format((Sink out, String value) -> out.bytes(value.getBytes(UTF_8)), Source::string);
       case "Duration" ->
           format(
               (Sink out, Duration value) -> out.number(value.toNanos()),

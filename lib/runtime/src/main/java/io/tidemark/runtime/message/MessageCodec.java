@@ -46,7 +46,7 @@ public final class MessageCodec {
    */
   public static <T> T decode(byte[] bytes, List<byte[]> attachments, Class<T> type) {
     try {
-      Source in = new Source(bytes, attachments);
+      Source in = new Source(bytes, attachments, false);
       T message = type.cast(FORMATS.get(type).read(in));
       in.requireEnd();
       return message;

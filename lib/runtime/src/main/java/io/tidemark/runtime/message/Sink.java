@@ -12,7 +12,7 @@ public final class Sink {
   private static final int KEPT_BYTES = 32 << 10;
 
   /** From this size on, two more copies of an array cost more than a part of its own. */
-  private static final int ATTACHED_BYTES = 256;
+  static final int ATTACHED_BYTES = 256;
 
   private byte[] data = new byte[256];
   private int size;

@@ -1,5 +1,7 @@
 package io.tidemark.runtime.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.types.Shareable;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
@@ -13,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 public final class Source {
   private final byte[] data;
   private final List<byte[]> attachments;
+  private final boolean isLasting;
   private final Map<AddedField, byte[]> added;
   private Shareable.@Nullable Pool pool;
   private int at;
   private int records;
 
-  Source(byte[] data, List<byte[]> attachments) {
+  /** Takes whether it holds what a node keeps for long, whose equal strings then become one. */
+  Source(byte[] data, List<byte[]> attachments, boolean isLasting) {
+    this.isLasting = isLasting;
     this.data = data;
     this.attachments = attachments;
     int count = count();
@@ -39,7 +44,7 @@ public final class Source {
     if (bytes == null) {
       return null;
     }
-    Source apart = new Source(bytes, attachments);
+    Source apart = new Source(bytes, attachments, isLasting);
     Object value = format.read(apart);
     apart.requireEnd();
     return value;
@@ -66,6 +71,11 @@ public final class Source {
   /** Reads how many values follow. Each takes a byte, so a wrong number cannot fill the heap. */
   int count() {
     return (int) Objects.checkIndex(number(), data.length - at + 1L);
+  }
+
+  String string() {
+    String text = new String(bytes(), UTF_8);
+    return isLasting ? text.intern() : text;
   }
 
   byte[] bytes() {

@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reassembles {@link MessageFrame}s, copying each byte once: into the array that the receiver gets.
  */
 final class FrameReader {
+  private final UnaryOperator<byte[]> sharing;
   private final BiConsumer<byte[], List<byte[]>> receiver;
   private final List<byte[]> attachments = new ArrayList<>();
   private int header;
@@ -18,7 +20,8 @@ final class FrameReader {
   private int filled;
 
   /** The receiver gets each message's body and attachments. It must not keep the list. */
-  FrameReader(BiConsumer<byte[], List<byte[]>> receiver) {
+  FrameReader(UnaryOperator<byte[]> sharing, BiConsumer<byte[], List<byte[]>> receiver) {
+    this.sharing = sharing;
     this.receiver = receiver;
   }
 
@@ -53,7 +56,7 @@ final class FrameReader {
       receiver.accept(bytes, attachments);
       attachments.clear();
     } else {
-      attachments.add(bytes);
+      attachments.add(sharing.apply(bytes));
     }
   }
 }

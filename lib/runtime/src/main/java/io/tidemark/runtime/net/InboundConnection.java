@@ -24,8 +24,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   InboundConnection(Hello hello, Receivers receivers) {
     this.hello = hello;
     frames =
-        new FrameReader((body, attachments) ->
-            receivers.deliver(hello.from(), hello.channel(), body, attachments));
+        new FrameReader(
+            SharedParts.on(hello.channel()),
+            (body, attachments) ->
+                receivers.deliver(hello.from(), hello.channel(), body, attachments));
   }
 
   @Override
