@@ -224,7 +224,7 @@ class CostlyInputTest extends SmallClusterTest {
     }
     kafka.createTopic(topic, PARTITIONS);
     small.run(
-        "CREATE SOURCE t (%s) WITH (connector = 'kafka', topic = '%s', brokers = '%s', format = 'json'%s)"
+        "CREATE SOURCE t (%s) WITH (connector = 'kafka', topic = '%s', brokers = '%s', format = 'json', on_error = 'reject'%s)"
             .formatted(
                 columns,
                 topic,

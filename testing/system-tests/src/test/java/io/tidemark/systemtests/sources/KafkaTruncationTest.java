@@ -171,7 +171,7 @@ class KafkaTruncationTest extends TwoBrokers {
     assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
         .hasMessageContainingAll(
             "while nobody watched",
-            "ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+            "ALTER SOURCE public." + name + " RESUME WITH (history = 'available')");
     assertThat(site.lastRows(name, "TABLE " + name + "_sum")).isEqualTo("1");
 
     site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
