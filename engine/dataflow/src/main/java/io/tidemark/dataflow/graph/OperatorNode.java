@@ -274,13 +274,15 @@ public sealed interface OperatorNode {
   /**
    * Keeps the current rows of an upsert source, and when its other keys were deleted.
    *
-   * @param snapshotEnds the time and the note of each snapshot's last row, which reach every shard
+   * @param snapshotEnds the time and the note of each snapshot's last row, which reach every shard.
+   *     Releases up to 0.6.0 had none, and no release stores this kind of node.
    */
-  record Upserting(NodeInput input, NodeInput snapshotEnds, TableId table, TableId tombstones)
+  record Upserting(
+      NodeInput input, @Nullable NodeInput snapshotEnds, TableId table, TableId tombstones)
       implements Unary {
     @Override
     public List<NodeInput> inputs() {
-      return List.of(input, snapshotEnds);
+      return snapshotEnds == null ? List.of(input) : List.of(input, snapshotEnds);
     }
   }
 

@@ -1,9 +1,12 @@
 package io.tidemark.dataflow.upsert;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader;
@@ -53,7 +56,8 @@ final class OmittedRows {
     this.lag = lag;
     width = source.columns().size();
     format = UpsertRunner.formatOf(node, source);
-    endRows = new CountedRows(node.snapshotEnds().types(), node.snapshotEnds().key());
+    NodeInput ends = requireNonNull(node.snapshotEnds());
+    endRows = new CountedRows(ends.types(), ends.key());
   }
 
   /** Ends a turn. It notes the ends that have come, and checks rows once all events are in. */
