@@ -1,6 +1,6 @@
 package io.tidemark.router;
 
-import static io.tidemark.router.SystemRows.row;
+import static io.tidemark.router.rows.SystemRows.row;
 
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.rights.User;
 import io.tidemark.plan.standing.RelationStates;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.router.rows.SystemRows;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Interval;
 import java.time.Duration;

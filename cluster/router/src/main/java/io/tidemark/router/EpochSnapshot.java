@@ -17,6 +17,8 @@ import io.tidemark.protocol.SourceProgress;
 import io.tidemark.query.BackupPages;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
+import io.tidemark.router.rows.HistoryRows;
+import io.tidemark.router.rows.SystemRows;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableDirectory;

@@ -6,6 +6,7 @@ import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
+import io.tidemark.router.rows.SystemRows;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;

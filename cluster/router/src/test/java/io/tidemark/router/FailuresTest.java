@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.router.rows.HistoryRows;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.List;

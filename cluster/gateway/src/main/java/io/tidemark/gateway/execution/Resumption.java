@@ -18,7 +18,7 @@ public final class Resumption {
   public Resumption(Session session, Planning planning) {
     this.session = session;
     this.planning = planning;
-    asked = AskedRights.of(session, planning);
+    asked = planning.askedRights();
     fetched =
         planning.plan().statement() instanceof SessionStatement.Fetch fetch
             ? session.cursors().get(fetch.cursor())
@@ -35,7 +35,7 @@ public final class Resumption {
       return Fetching.check(session, fetched);
     }
     if (asked != null) {
-      asked.requireStill(session);
+      asked.requireStill(session.judge(planning.actor()));
     }
     return planning.plan().query() == null
         ? null

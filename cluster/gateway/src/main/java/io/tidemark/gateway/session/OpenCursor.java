@@ -57,7 +57,7 @@ public final class OpenCursor implements AutoCloseable {
     plan = planning.plan();
     statement = (Statement.Declare) plan.statement();
     actor = planning.actor();
-    asked = AskedRights.of(session, planning);
+    asked = planning.askedRights();
     Capacity capacity = session.services().capacity();
     memory = capacity.newAccount();
     Snapshot snapshot = planning.snapshot();
@@ -89,7 +89,7 @@ public final class OpenCursor implements AutoCloseable {
   /** Fails if it might go on showing rows for a right that has been lost. */
   public void requireItsRights(Session session) {
     if (asked != null) {
-      asked.requireStill(session);
+      asked.requireStill(session.judge(actor));
     }
   }
 

@@ -184,6 +184,13 @@ public final class Planning implements AutoCloseable {
     return plan().query() == null ? session.actor() : session.actorBy(settings());
   }
 
+  /** Returns null unless it is a query that asks for rights. Call it as that starts. */
+  public @Nullable AskedRights askedRights() {
+    return plan().asksForRights() && plan().query() != null
+        ? new AskedRights(session.variables().current().sessionUser(), session.judge(actor()).now())
+        : null;
+  }
+
   private Settings settings() {
     return boundWith == null ? session.variables().current() : boundWith;
   }

@@ -1,6 +1,6 @@
-package io.tidemark.router;
+package io.tidemark.router.rows;
 
-import static io.tidemark.router.SystemRows.row;
+import static io.tidemark.router.rows.SystemRows.row;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -21,10 +21,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of the system tables that say which of a source's events the views count. */
-final class HistoryRows {
+public final class HistoryRows {
   private HistoryRows() {}
 
-  static Batch viewOffsets(CommittedEpoch epoch, Catalog catalog) {
+  public static Batch viewOffsets(CommittedEpoch epoch, Catalog catalog) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Relation.View view : catalog.views().filter(view -> !view.building()).toList()) {
       for (RelationId input : view.reads()) {
@@ -41,8 +41,9 @@ final class HistoryRows {
     return SystemRows.batch(SystemRelations.VIEW_OFFSETS, rows);
   }
 
-  /** Takes what {@link FailingFormulas} has counted. */
-  static Batch failures(CommittedEpoch epoch, Catalog catalog, Map<RelationId, Long> formulas) {
+  /** Takes what {@code FailingFormulas} has counted. */
+  public static Batch failures(
+      CommittedEpoch epoch, Catalog catalog, Map<RelationId, Long> formulas) {
     Map<RelationId, Long> counts = new HashMap<>();
     RelationStatus.all(ViewError.class, epoch.errors())
         .forEach(error -> counts.merge(error.view(), error.rows(), Long::sum));
@@ -64,7 +65,7 @@ final class HistoryRows {
     return SystemRows.batch(SystemRelations.FAILURES, rows);
   }
 
-  static Batch sourceGaps(Catalog catalog) {
+  public static Batch sourceGaps(Catalog catalog) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Relation relation : catalog.userRelations()) {
       if (relation instanceof Relation.Source source) {

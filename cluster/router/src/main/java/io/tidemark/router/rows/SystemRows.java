@@ -1,4 +1,4 @@
-package io.tidemark.router;
+package io.tidemark.router.rows;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -39,7 +39,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of the system tables that are not stored in shards. */
-final class SystemRows {
+public final class SystemRows {
   private static final Map<RelationId, Function<ClusterReport, Batch>> REPORTED =
       Map.of(
           SystemRelations.NODES.id(),
@@ -61,7 +61,7 @@ final class SystemRows {
 
   private SystemRows() {}
 
-  static Batch sourceOffsets(CommittedEpoch epoch, Catalog catalog) {
+  public static Batch sourceOffsets(CommittedEpoch epoch, Catalog catalog) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     epoch
         .sources()
@@ -80,11 +80,11 @@ final class SystemRows {
   }
 
   /** Returns the rows of a table that describes the present rather than an epoch. */
-  static Batch of(Relation.Virtual table, ClusterReport report) {
+  public static Batch of(Relation.Virtual table, ClusterReport report) {
     return requireNonNull(REPORTED.get(table.id())).apply(report);
   }
 
-  static Batch progress(WorkerReport report) {
+  public static Batch progress(WorkerReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (WorkerReport.Progress worker : report.progress()) {
       ToCoordinator.Work work = worker.work();
@@ -109,7 +109,7 @@ final class SystemRows {
     return batch(SystemRelations.DECISIONS, rows);
   }
 
-  static Batch storage(WorkerReport report) {
+  public static Batch storage(WorkerReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     report
         .storage()
@@ -124,7 +124,7 @@ final class SystemRows {
     return batch(SystemRelations.STORAGE, rows);
   }
 
-  static Batch viewCosts(CostReport report) {
+  public static Batch viewCosts(CostReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (CostReport.View view : report.views()) {
       ViewWork work = view.work();
@@ -140,7 +140,7 @@ final class SystemRows {
     return batch(SystemRelations.VIEW_COSTS, rows);
   }
 
-  static Batch epochSteps(StepReport report) {
+  public static Batch epochSteps(StepReport report) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (StepReport.Ended ended : report.steps()) {
       rows.add(
@@ -154,7 +154,7 @@ final class SystemRows {
     return batch(SystemRelations.EPOCH_STEPS, rows);
   }
 
-  static Batch incidents(LastDay day) {
+  public static Batch incidents(LastDay day) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Incident incident : day.incidents()) {
       Long ended = incident.endedMillis();
@@ -169,7 +169,7 @@ final class SystemRows {
     return batch(SystemRelations.INCIDENTS, rows);
   }
 
-  static Batch auditLog(Command.Audit log) {
+  public static Batch auditLog(Command.Audit log) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     log.events().stream()
         .sorted(Comparator.comparingLong(AuditEvent::atMicros))
@@ -185,7 +185,7 @@ final class SystemRows {
     return batch(SystemRelations.AUDIT_LOG, rows);
   }
 
-  static Batch freshness(LastDay day) {
+  public static Batch freshness(LastDay day) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     day.staleness()
         .forEach((minute, worst) -> rows.add(row(minute * 1000, new Interval(0, 0, worst * 1000))));
@@ -223,7 +223,7 @@ final class SystemRows {
   }
 
   /** The watermarks are the epoch's, so that they fit the rows that a query finds closed. */
-  static Batch sources(ClusterReport report, CommittedEpoch epoch, Catalog catalog) {
+  public static Batch sources(ClusterReport report, CommittedEpoch epoch, Catalog catalog) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (ClusterReport.SourceReport source : report.sources()) {
       Long watermark =
@@ -315,11 +315,11 @@ final class SystemRows {
     return batch(SystemRelations.BUILDS, rows);
   }
 
-  static @Nullable Object[] row(@Nullable Object... values) {
+  public static @Nullable Object[] row(@Nullable Object... values) {
     return values;
   }
 
-  static Batch batch(Relation table, List<@Nullable Object[]> rows) {
+  public static Batch batch(Relation table, List<@Nullable Object[]> rows) {
     Vector[] columns = Batch.vectorsOf(table.types());
     for (@Nullable Object[] row : rows) {
       for (int i = 0; i < columns.length; i++) {
