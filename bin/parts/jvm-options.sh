@@ -157,5 +157,7 @@ use_class_cache() {
 make_class_cache() {
   trap 'rm -f "$new_cache.$$"*' EXIT
   "$@"
+  # A power cut must not leave an empty cache under this name, at which the JVM would crash.
+  sync "$new_cache.$$"
   mv "$new_cache.$$" "$new_cache"
 }

@@ -17,6 +17,9 @@ final class ReplicaLimits {
   /** They wait on the heap, which on a small node is not much larger than the store's budget. */
   static final int STORE_BYTES_PER_UNSYNCED_BYTE = 16;
 
+  /** Each sync keeps all replicas' heads until it ends, and a disk that hangs ends none. */
+  static final int MOST_SYNCS = 16;
+
   /** How long a delta may trail its commit before it counts as lost. */
   static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 

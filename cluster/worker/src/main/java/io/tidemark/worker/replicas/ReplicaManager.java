@@ -367,7 +367,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
         whole = Math.min(whole, replica.applied.epoch());
       }
     }
-    if (whole > syncedEpoch && whole != Long.MAX_VALUE) {
+    if (whole > syncedEpoch && whole != Long.MAX_VALUE && syncsRunning < ReplicaLimits.MOST_SYNCS) {
       syncedEpoch = whole;
       sync();
     }
@@ -391,7 +391,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
         .afterSync(
             context.store(),
             () -> {
-              syncsRunning--;
+              boolean mayHaveHeldOneBack = syncsRunning-- == ReplicaLimits.MOST_SYNCS;
               storings.putIfAbsent(
                   epoch, new StoringTimes(applyingNanos, startNanos, context.clock().nanos()));
               unsyncedBytes = Math.max(0, unsyncedBytes - bytes);
@@ -401,6 +401,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
                     && (replica.durable == null || replica.durable.epoch() < synced.head.epoch())) {
                   replica.durable = synced.head;
                 }
+              }
+              if (mayHaveHeldOneBack) {
+                syncIfEpochIsWhole();
               }
               context.statusChanged().run();
             });

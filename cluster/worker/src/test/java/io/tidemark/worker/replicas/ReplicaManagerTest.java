@@ -1,4 +1,8 @@
 package io.tidemark.worker.replicas;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.storage.Store;
+import com.google.common.reflect.Reflection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
-/** What a replica keeps of the deltas that arrive while it lacks an earlier one. */
+/** What a replica keeps while it lacks an earlier delta, or its disk hangs. */
 class ReplicaManagerTest {
   private static final NodeId LEADER = new NodeId("leader");
   private static final NodeId FOLLOWER = new NodeId("follower");
@@ -51,17 +55,50 @@ class ReplicaManagerTest {
     assertThat(headOnceTheFirstArrivesLast(4, 3 << 20, List.of(LEADER, FOLLOWER))).isEqualTo(4);
   }
 
+  @Test
+  void aDiskThatHangsGetsFewSyncsAndThenCatchesUp() {
+    Shard led = Stores.open(start(LEADER), STORE_BYTES).create(0);
+    Platform follower = start(FOLLOWER);
+    Store store = Stores.open(follower, STORE_BYTES);
+    CompletableFuture<Void> healed = new CompletableFuture<>();
+    AtomicInteger syncs = new AtomicInteger();
+    Store hanging =
+        Reflection.newProxy(
+            Store.class,
+            (_, method, arguments) -> {
+              if (!method.getName().equals("sync")) {
+                return method.invoke(store, arguments);
+              }
+              syncs.incrementAndGet();
+              return healed.thenCompose(_ -> store.sync());
+            });
+    ReplicaManager replicas =
+        new ReplicaManager(contextOn(follower, hanging), placing(List.of(LEADER, FOLLOWER)), null);
+
+    for (int epoch = 1; epoch <= 500; epoch++) {
+      replicas.receive(List.of(write(led, epoch, 10)));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    assertThat(syncs).hasValueLessThanOrEqualTo(ReplicaLimits.MOST_SYNCS);
+
+    healed.complete(null);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(replicas.durable()).singleElement().returns(500L, held -> held.head().epoch());
+  }
+
+  private static Placement placing(List<NodeId> inSync) {
+    return Placement.NONE.withShards(
+        List.of(new ShardPlacement(LEADER, List.of(LEADER, FOLLOWER), inSync)), Redundancy.NONE);
+  }
+
   private long headOnceTheFirstArrivesLast(int epochs, int bytes, List<NodeId> inSync) {
     Shard led = Stores.open(start(LEADER), STORE_BYTES).create(0);
     List<Delta> deltas =
         IntStream.rangeClosed(1, epochs).mapToObj(epoch -> write(led, epoch, bytes)).toList();
 
-    WorkerContext context = contextOn(start(FOLLOWER));
-    Placement placement =
-        Placement.NONE.withShards(
-            List.of(new ShardPlacement(LEADER, List.of(LEADER, FOLLOWER), inSync)),
-            Redundancy.NONE);
-    ReplicaManager replicas = new ReplicaManager(context, placement, null);
+    Platform follower = start(FOLLOWER);
+    WorkerContext context = contextOn(follower, Stores.open(follower, STORE_BYTES));
+    ReplicaManager replicas = new ReplicaManager(context, placing(inSync), null);
     deltas.subList(1, epochs).forEach(delta -> replicas.receive(List.of(delta)));
     replicas.receive(deltas.subList(0, 1));
     simulation.runFor(Duration.ofSeconds(1));
@@ -74,13 +111,13 @@ class ReplicaManagerTest {
     return node.platform();
   }
 
-  private static WorkerContext contextOn(Platform platform) {
+  private static WorkerContext contextOn(Platform platform, Store store) {
     Loop loop = platform.newLoop("worker");
     return new WorkerContext(
         platform.network(),
         platform.clock(),
         platform.memory(),
-        Stores.open(platform, STORE_BYTES),
+        store,
         List.of(new Lane(loop, null, null)),
         new WorkTotals(),
         new GenerationScope(

@@ -15,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DataFolder implements AutoCloseable {
   static final String IDENTITY = "identity";
 
+  /** It is a node's first file. */
+  static final String LOCK = "lock";
+
   /** Closing a second channel to a lock file would release this process's lock on it. */
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
@@ -30,7 +33,7 @@ final class DataFolder implements AutoCloseable {
     if (!HELD.add(path)) {
       throw refusal("is in use by another node");
     }
-    lock = Io.get("lock", path, () -> FileChannel.open(path.resolve("lock"), CREATE, WRITE));
+    lock = Io.get("lock", path, () -> FileChannel.open(path.resolve(LOCK), CREATE, WRITE));
     try {
       if (Io.get("lock", path, () -> lock.tryLock() == null)) {
         throw refusal("is in use by another process");

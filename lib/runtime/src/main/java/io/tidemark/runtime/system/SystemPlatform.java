@@ -1,4 +1,5 @@
 package io.tidemark.runtime.system;
+import java.util.stream.Stream;
 
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
@@ -182,7 +183,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   /** Returns whether a node has ever opened a folder. */
   public static boolean isDataFolder(Path folder) {
-    return Files.exists(folder.resolve(DataFolder.IDENTITY));
+    return Stream.of(DataFolder.LOCK, DataFolder.IDENTITY).map(folder::resolve).anyMatch(Files::exists);
   }
 
   @Override

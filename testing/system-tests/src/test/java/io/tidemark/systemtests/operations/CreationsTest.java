@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A cluster is replaced by its own backup, under the same id, while one old node still runs. */
+/** What becomes of the folders and nodes that are there when a cluster is created. */
 @Timeout(180)
 class CreationsTest extends SingleNodes {
   @Test
@@ -43,6 +43,21 @@ class CreationsTest extends SingleNodes {
     leftover.destroyForcibly().waitFor();
     start("g", 2, "emptied", "--roles=gateway");
     assertThat(awaitSql(2, "SELECT n FROM kept")).isEqualTo("7");
+  }
+
+  @Test
+  void theOneCommandStartsOnAFolderThatHasNoIdentityYetOrAnyMore() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("a"));
+    Files.createFile(folder.resolve("lock"));
+    Files.createFile(folder.resolve("identity.new"));
+    Process first = start("a", 0, "a", "--create-cluster", "--no-warm-up");
+    awaitSql(0, "SELECT current_epoch()");
+    awaitSql(0, "CREATE TABLE kept AS SELECT 7 AS n");
+    first.destroyForcibly().waitFor();
+
+    Files.delete(folder.resolve("identity"));
+    start("a", 0, "a", "--create-cluster", "--no-warm-up");
+    assertThat(awaitSql(0, "SELECT n FROM kept")).isEqualTo("7");
   }
 
   private static void assertOnlyTheOwnerMayRead(Path folder) throws IOException {
