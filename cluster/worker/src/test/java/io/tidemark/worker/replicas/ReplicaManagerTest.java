@@ -1,11 +1,8 @@
 package io.tidemark.worker.replicas;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.storage.Store;
-import com.google.common.reflect.Reflection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.Placement;
@@ -15,6 +12,7 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
+import io.tidemark.storage.Store;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.node.Stores;
 import io.tidemark.types.BytesVector;
@@ -28,6 +26,8 @@ import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.status.Utilisation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;

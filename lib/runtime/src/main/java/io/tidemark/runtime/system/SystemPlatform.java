@@ -1,5 +1,4 @@
 package io.tidemark.runtime.system;
-import java.util.stream.Stream;
 
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
@@ -32,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,7 +183,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   /** Returns whether a node has ever opened a folder. */
   public static boolean isDataFolder(Path folder) {
-    return Stream.of(DataFolder.LOCK, DataFolder.IDENTITY).map(folder::resolve).anyMatch(Files::exists);
+    return Stream.of(DataFolder.LOCK, DataFolder.IDENTITY)
+        .map(folder::resolve)
+        .anyMatch(Files::exists);
   }
 
   @Override
