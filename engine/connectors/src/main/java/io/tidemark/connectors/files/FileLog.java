@@ -183,8 +183,9 @@ final class FileLog {
           out.writeInt(file.groupRows()[group]);
           out.writeInt(file.groupTurns()[group]);
         }
-        out.writeInt(file.ranges().triples().length());
-        for (long number : file.ranges().triples().toArray()) {
+        long[] ranges = file.ranges().triples().toArray();
+        out.writeInt(ranges.length);
+        for (long number : ranges) {
           out.writeLong(number);
         }
         out.writeUTF(file.fate().name());

@@ -13,7 +13,10 @@ import java.util.List;
  */
 final class ListRoom {
   /** What a listed file takes besides its texts and groups, packed and unpacked. */
-  private static final int FILE_BYTES = 400;
+  private static final int FILE_BYTES = 160;
+
+  /** Texts that do not compress are also in the coordinators' log, its snapshot and buffers. */
+  private static final int BYTES_PER_CHARACTER = 4;
 
   private static final int GROUP_BYTES = 64;
 
@@ -34,7 +37,7 @@ final class ListRoom {
 
   /** Returns what a file of one group takes. */
   static long bytesOf(ObjectStore.Version object) {
-    return (long) FILE_BYTES + GROUP_BYTES + object.name().length() + object.version().length();
+    return FILE_BYTES + GROUP_BYTES + BYTES_PER_CHARACTER * ((long) object.name().length() + object.version().length());
   }
 
   static long bytesOf(List<FoundFile> files) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.parquet;
 
+import io.tidemark.types.codec.Varints;
+import java.util.Arrays;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tidemark.types.BytesVector;
@@ -17,16 +19,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a file's values lie, as far as its footer and its folders tell. Two files whose ranges do
  * not meet in some column cannot have a row in common.
- *
- * @param triples a column, its least value and its greatest, in the order of the columns. It is a
- *     stored format.
  */
-public record ValueRanges(ImmutableLongArray triples) {
+public final class ValueRanges {
   /** A source's list has them for each file. */
   private static final int MOST_FIELDS = 6;
 
-  public ValueRanges {
-    triples = triples.trimmed();
+  /** Each column, its least value and the distance to its greatest, as {@link Varints}. */
+  private final byte[] packed;
+
+  /** Takes what {@link #triples} returns. */
+  public ValueRanges(ImmutableLongArray triples) {
+    byte[] bytes = new byte[triples.length() * Varints.MAX_BYTES];
+    int at = 0;
+    for (int i = 0; i < triples.length(); i++) {
+      at = Varints.write(bytes, at, triples.get(i) - (i % 3 == 2 ? triples.get(i - 1) : 0));
+    }
+    packed = Arrays.copyOf(bytes, at);
+  }
+
+  /**
+   * Returns each column, its least value and its greatest, in the order of the columns. It is a
+   * stored format.
+   */
+  public ImmutableLongArray triples() {
+    ImmutableLongArray.Builder triples = ImmutableLongArray.builder();
+    for (int at = 0; at < packed.length; at = after(at)) {
+      triples.add(columnAt(at)).add(leastAt(at)).add(greatestAt(at));
+    }
+    return triples.build();
+  }
+
+  private long columnAt(int at) {
+    return Varints.read(packed, at);
+  }
+
+  private long leastAt(int at) {
+    return Varints.read(packed, Varints.skip(packed, at));
+  }
+
+  private long greatestAt(int at) {
+    return leastAt(at) + Varints.read(packed, Varints.skip(packed, Varints.skip(packed, at)));
+  }
+
+  private int after(int at) {
+    return Varints.skip(packed, Varints.skip(packed, Varints.skip(packed, at)));
   }
 
   /** Takes the folders' values, and the first fields of whole numbers or times without a NULL. */
@@ -106,6 +142,7 @@ public record ValueRanges(ImmutableLongArray triples) {
   public record End(long column, boolean isUpper, long value) {}
 
   public List<End> ends() {
+    ImmutableLongArray triples = triples();
     return IntStream.range(0, triples.length())
         .filter(i -> i % 3 > 0)
         .mapToObj(i -> new End(triples.get(i - i % 3), i % 3 == 2, triples.get(i)))
@@ -116,15 +153,15 @@ public record ValueRanges(ImmutableLongArray triples) {
    * Returns whether some column's range has room for so many values, as an id's or a time's has.
    */
   public boolean spans(long values) {
-    return IntStream.iterate(0, i -> i < triples.length(), i -> i + 3)
-        .anyMatch(i -> (double) triples.get(i + 2) - triples.get(i + 1) + 1 >= values);
+    return IntStream.iterate(0, at -> at < packed.length, this::after)
+        .anyMatch(at -> (double) greatestAt(at) - leastAt(at) + 1 >= values);
   }
 
   /** Returns false if it is certain that no value of the file lies at or beyond an end. */
   public boolean reaches(End end) {
-    for (int i = 0; i < triples.length(); i += 3) {
-      if (triples.get(i) == end.column) {
-        return end.isUpper ? triples.get(i + 2) >= end.value : triples.get(i + 1) <= end.value;
+    for (int at = 0; at < packed.length; at = after(at)) {
+      if (columnAt(at) == end.column) {
+        return end.isUpper ? greatestAt(at) >= end.value : leastAt(at) <= end.value;
       }
     }
     return true;
@@ -132,15 +169,13 @@ public record ValueRanges(ImmutableLongArray triples) {
 
   /** Returns false if it is certain that no row of the one file equals a row of the other. */
   public boolean meet(ValueRanges other) {
-    ImmutableLongArray others = other.triples;
-    for (int i = 0, j = 0; i < triples.length() && j < others.length(); ) {
-      int order = Long.compare(triples.get(i), others.get(j));
-      if (order == 0
-          && (triples.get(i + 2) < others.get(j + 1) || others.get(j + 2) < triples.get(i + 1))) {
+    for (int i = 0, j = 0; i < packed.length && j < other.packed.length; ) {
+      int order = Long.compare(columnAt(i), other.columnAt(j));
+      if (order == 0 && (greatestAt(i) < other.leastAt(j) || other.greatestAt(j) < leastAt(i))) {
         return false;
       }
-      i += order <= 0 ? 3 : 0;
-      j += order >= 0 ? 3 : 0;
+      i = order <= 0 ? after(i) : i;
+      j = order >= 0 ? other.after(j) : j;
     }
     return true;
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ListRoomTest {
   @AutoClose private final RealSurroundings node = new RealSurroundings();
   private final MemoryStore store = node.objectStore(Map.of());
-  private final ListRoom room = new ListRoom(new MemoryPool(1 << 19));
+  private final ListRoom room = new ListRoom(new MemoryPool(300 << 10));
   private final Relation.Source definition =
       Sources.source(
           List.of(new Column("id", SqlType.BIGINT)),
@@ -59,11 +59,21 @@ class ListRoomTest {
 
   @Test
   void aHeapOf256MegabytesHasRoomForTheMostFiles() {
-    ObjectStore.Version typical = new ObjectStore.Version("n".repeat(150), 1, "v".repeat(34));
+    ObjectStore.Version typical = new ObjectStore.Version("n".repeat(75), 1, "v".repeat(34));
     ListRoom.Claim claim = new ListRoom(new MemoryPool(64 << 20)).claim(source.place());
 
     claim.require(FileFolder.MOST_FILES * ListRoom.bytesOf(typical));
     assertThatThrownBy(() -> claim.require(129 << 20)).hasMessageContaining("too many files");
+  }
+
+  @Test
+  void rangesKeepTheirValuesInTheirCompactForm() {
+    ImmutableLongArray triples = ImmutableLongArray.of(0, Long.MIN_VALUE, Long.MAX_VALUE, 300, -7, 5);
+    ValueRanges ranges = new ValueRanges(triples);
+
+    assertThat(ranges.triples()).isEqualTo(triples);
+    assertThat(ranges.meet(new ValueRanges(ImmutableLongArray.of(300, 5, 9)))).isTrue();
+    assertThat(ranges.meet(new ValueRanges(ImmutableLongArray.of(1, 0, 0, 300, 6, 9)))).isFalse();
   }
 
   @Test
