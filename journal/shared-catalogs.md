@@ -9,7 +9,9 @@
 | 580 wide tables | Four decoded copies of 25 to 36 MB, and 42 MB of queued answers |
 | 450,000 privileges | Four decoded copies of about 57 MB |
 
-**Decision.** Catalogs, relations and lists of privileges are `Bulky`. Such a record travels as a message within a message. The sender remembers its bytes weakly, so all queued messages share them. The receiver remembers the record weakly under the SHA-256 of those bytes, so all its roles and all versions of the catalog share what has not changed. Strings within are interned. On a gateway's two channels, equal attachments become one array as they arrive.
+**Decision.** Catalogs, relations and lists of privileges are `Bulky`. Such a record travels as a message within a message. The sender remembers its bytes weakly, so all queued messages share them. The receiver remembers the record weakly under the SHA-256 of those bytes, so all its roles and all versions of the catalog share what has not changed. Strings within are interned. Equal attachments are one array on a node, whether they arrive for its gateway or its worker, or are being sent.
+
+**What the last step gained.** With 530 functions and 16 MB of comments together, and only a gateway's arriving attachments shared, two nodes had 35 full collections each, which left up to 234 MB. With all shared there was none.
 
 **Not chosen**, and not built.
 - Lower limits: see above.

@@ -139,7 +139,7 @@ class CatalogGrowthTest {
     List<byte[]> first = new ArrayList<>();
     List<byte[]> second = new ArrayList<>();
     byte[] body = MessageCodec.encode(catalog, first);
-    var _ = MessageCodec.encode(catalog, second);
+    var _ = MessageCodec.encode(catalog.asVersion(catalog.version() + 1), second);
     Catalog received = MessageCodec.decode(body, first, Catalog.class);
     Catalog later = sent(catalog.withUser("ann", new User("ann", false, null, true, 1)));
 

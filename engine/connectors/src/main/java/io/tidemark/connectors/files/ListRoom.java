@@ -37,7 +37,9 @@ final class ListRoom {
 
   /** Returns what a file of one group takes. */
   static long bytesOf(ObjectStore.Version object) {
-    return FILE_BYTES + GROUP_BYTES + BYTES_PER_CHARACTER * ((long) object.name().length() + object.version().length());
+    return FILE_BYTES
+        + GROUP_BYTES
+        + BYTES_PER_CHARACTER * ((long) object.name().length() + object.version().length());
   }
 
   static long bytesOf(List<FoundFile> files) {

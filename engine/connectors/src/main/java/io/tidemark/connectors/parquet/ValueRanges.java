@@ -1,14 +1,14 @@
 package io.tidemark.connectors.parquet;
 
-import io.tidemark.types.codec.Varints;
-import java.util.Arrays;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.codec.Varints;
 import io.tidemark.types.text.TextFormat;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;

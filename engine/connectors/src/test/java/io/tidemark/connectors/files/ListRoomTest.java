@@ -68,7 +68,8 @@ class ListRoomTest {
 
   @Test
   void rangesKeepTheirValuesInTheirCompactForm() {
-    ImmutableLongArray triples = ImmutableLongArray.of(0, Long.MIN_VALUE, Long.MAX_VALUE, 300, -7, 5);
+    ImmutableLongArray triples =
+        ImmutableLongArray.of(0, Long.MIN_VALUE, Long.MAX_VALUE, 300, -7, 5);
     ValueRanges ranges = new ValueRanges(triples);
 
     assertThat(ranges.triples()).isEqualTo(triples);

@@ -49,6 +49,7 @@ final class BulkyFormat implements Format {
         apart.begin(parts);
         plain.write(apart, record);
         parts.add(apart.end());
+        parts.replaceAll(SharedParts::share);
         written.put(record, parts.stream().map(BulkyFormat::remembered).toList());
       }
       return parts;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.message.SharedParts;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
