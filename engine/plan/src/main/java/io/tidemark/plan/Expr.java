@@ -64,13 +64,18 @@ public sealed interface Expr extends Shareable {
 
   /** Returns whether it has more than so many nodes, and visits hardly more than that. */
   default boolean exceeds(int nodes) {
-    return nodesLeft(this, nodes) < 0;
+    return exceed(List.of(this), nodes);
   }
 
-  private static int nodesLeft(Expr expr, int nodes) {
-    int left = nodes - 1;
-    for (Expr child : expr.children()) {
-      left = left < 0 ? left : nodesLeft(child, left);
+  /** Does the same for several expressions together. */
+  static boolean exceed(List<Expr> exprs, int nodes) {
+    return nodesLeft(exprs, nodes) < 0;
+  }
+
+  private static int nodesLeft(List<Expr> exprs, int nodes) {
+    int left = nodes;
+    for (Expr expr : exprs) {
+      left = left < 0 ? left : nodesLeft(expr.children(), left - 1);
     }
     return left;
   }

@@ -1,5 +1,8 @@
 package io.tidemark.query;
 
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
+
 /** Decides how much of an epoch one write may take. All views wait while a write runs. */
 public interface WriteAdmission {
   /** Admits everything. */
@@ -88,4 +91,9 @@ public interface WriteAdmission {
 
   /** Returns for how long the epoch's writes have been running. */
   long elapsedNanos();
+
+  /** Returns a limit to this thread's CPU time, which counts from when it is first asked. */
+  default WorkLimit timer(Duration cpuTime) {
+    return WorkLimit.NONE;
+  }
 }

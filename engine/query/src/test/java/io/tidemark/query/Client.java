@@ -153,6 +153,18 @@ public final class Client {
     return await(start(transaction, sql, parameters));
   }
 
+  void writeReturning(Transaction transaction, String sql) {
+    BoundStatement bound = bind(sql);
+    await(
+            transaction.execute(
+                (Statement.Write) bound.statement(),
+                bound.returning(),
+                database.catalog(),
+                context(bound, access),
+                access::defer))
+        .close();
+  }
+
   CompletableFuture<Long> start(Transaction transaction, String sql, String... parameters) {
     BoundStatement bound = bind(sql);
     return transaction.execute(

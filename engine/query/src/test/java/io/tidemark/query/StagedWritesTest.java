@@ -4,6 +4,9 @@ import static io.tidemark.query.Client.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -68,6 +71,9 @@ class StagedWritesTest {
 
   /** How much time seems to pass between two looks at the clock. */
   private Duration slowness = Duration.ZERO;
+
+  /** How much work each step of an expression seems to take. */
+  private long stepMillis;
 
   @AfterEach
   void nothingIsLeftBehind() {
@@ -245,6 +251,83 @@ class StagedWritesTest {
         .isEqualTo(WriteResult.NEEDS_SCAN);
     assertThat(send(client.request("UPDATE keyed SET n = 1 WHERE id = 7")).number()).isOne();
     slowness = Duration.ZERO;
+  }
+
+  /** Fills the table with a key, and stages one write, as the check after each test expects. */
+  private void loadKeyed(int rows) {
+    commit(client.request(LOAD.formatted("other", 1, 6000)));
+    commit(client.request(LOAD.formatted("keyed", 1, rows)));
+  }
+
+  private static String terms(int count, String separator, String term) {
+    return IntStream.range(0, count)
+        .mapToObj(term::formatted)
+        .collect(Collectors.joining(separator));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE keyed SET n = %s WHERE id = 7",
+        "DELETE FROM keyed WHERE id = 7 AND %s > 0"
+      })
+  void oneCostlyRowIsSentOutOfTheEpoch(String statement) {
+    loadKeyed(10);
+    String sql = statement.formatted(terms(40, " + ", "(n::text ~ '^%d')::int"));
+    stepMillis = 10;
+    assertThat(send(client.request(sql))).isEqualTo(WriteResult.NEEDS_SCAN);
+    assertHolds("keyed", "10|45");
+    assertThat(send(client.scan(upload(), sql)).number()).isOne();
+    assertHolds("keyed", sql.startsWith("UPDATE") ? "10|39" : "9|38");
+  }
+
+  @Test
+  void soIsACostlyBoundOfAKeyThoughNoRowMeetsIt() {
+    loadKeyed(0);
+    stepMillis = 10;
+    String bound = terms(40, " + ", "($1 ~ '^%d')::int");
+    assertThat(send(client.request("DELETE FROM keyed WHERE id < " + bound, "7")))
+        .isEqualTo(WriteResult.NEEDS_SCAN);
+  }
+
+  @Test
+  void aLongStatementIsNotCompiledInTheEpoch() {
+    loadKeyed(2000);
+    String sql = "DELETE FROM keyed WHERE " + terms(1000, " OR ", "(id = %d AND n < 10)");
+    assertThat(send(client.request(sql))).isEqualTo(WriteResult.NEEDS_SCAN);
+    assertThat(send(client.request("DELETE FROM keyed WHERE n::text = $1", "x".repeat(2 << 20))))
+        .isEqualTo(WriteResult.NEEDS_SCAN);
+    assertThat(send(client.scan(upload(), sql)).number()).isEqualTo(999);
+    String list = "DELETE FROM keyed WHERE id IN (%s)".formatted(terms(2000, ", ", "%d"));
+    assertThat(send(client.request(list)).number()).isEqualTo(1000);
+  }
+
+  @Test
+  void aLongUpsertIsMergedByTheGateway() {
+    loadKeyed(10);
+    stepMillis = 10_000;
+    String sql =
+        "INSERT INTO keyed VALUES (7, 0), (11, 1) ON CONFLICT (id) DO UPDATE SET n = CASE %s END"
+            .formatted(terms(2000, " ", "WHEN keyed.n + 1 = %d THEN 100"));
+    assertThat(send(client.request(sql)).number()).isEqualTo(2);
+    assertHolds("keyed", "11|139");
+  }
+
+  @Test
+  void anUpsertWithOneCostlyRowIsRefusedUnlessItReturnsRows() {
+    loadKeyed(10);
+    String sql =
+        "INSERT INTO keyed VALUES (11, 1), (7, 0) ON CONFLICT (id) DO UPDATE SET n = "
+            + terms(40, " + ", "(keyed.n::text ~ '^%d')::int");
+    stepMillis = 100;
+    assertThatThrownBy(() -> finish(send(client.request(sql))))
+        .hasMessageContaining("add RETURNING");
+    assertHolds("keyed", "10|45");
+
+    Transaction advised = Transaction.begin(_ -> {}, Upload.none(), new TablesRead());
+    client.writeReturning(advised, sql + " RETURNING id");
+    var _ = send(advised.request());
+    assertHolds("keyed", "11|40");
   }
 
   @Test
@@ -643,6 +726,12 @@ class StagedWritesTest {
     public long elapsedNanos() {
       nanos += slowness.toNanos();
       return nanos;
+    }
+
+    @Override
+    public WorkLimit timer(Duration cpuTime) {
+      AtomicLong asked = new AtomicLong();
+      return () -> asked.incrementAndGet() * stepMillis > cpuTime.toMillis();
     }
 
     @Override

@@ -157,6 +157,7 @@ final class StageRun {
             shard.writer(),
             new WriteRoom(
                 epoch.program.plan().scheduler(),
+                context.clock(),
                 context.store().memoryBudgetBytes(),
                 disk,
                 context.store()::usage,

@@ -1,5 +1,9 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.runtime.CpuBudget;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.query.WriteAdmission;
@@ -48,6 +52,7 @@ final class WriteRoom {
   private static final double SHORT_DISK_SHARE = 0.08;
 
   private final EpochScheduler scheduler;
+  private final Clock clock;
   private final long startNanos;
   private final long roomBytes;
   private final FullestDisk disk;
@@ -64,11 +69,13 @@ final class WriteRoom {
    */
   WriteRoom(
       EpochScheduler scheduler,
+      Clock clock,
       long storeBytes,
       FullestDisk disk,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
     this.scheduler = scheduler;
+    this.clock = clock;
     startNanos = scheduler.nanos();
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.disk = disk;
@@ -153,6 +160,11 @@ final class WriteRoom {
     @Override
     public long elapsedNanos() {
       return scheduler.nanos() - startNanos;
+    }
+
+    @Override
+    public WorkLimit timer(Duration cpuTime) {
+      return new CpuBudget(clock, cpuTime);
     }
 
     @Override

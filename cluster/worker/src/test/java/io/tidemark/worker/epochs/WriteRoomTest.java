@@ -3,6 +3,8 @@ package io.tidemark.worker.epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.types.WorkLimit;
+import io.tidemark.runtime.Clock;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.storage.Usage;
@@ -18,6 +20,34 @@ class WriteRoomTest {
   private static final long STORE_BYTES = 512L * MEGABYTE;
 
   private long nanos;
+
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long nanos() {
+          return nanos;
+        }
+
+        @Override
+        public long wallMillis() {
+          return 0;
+        }
+
+        @Override
+        public long threadCpuNanos() {
+          return nanos / 10;
+        }
+      };
+
+  @Test
+  void aWritesTimerCountsOnlyItsWork() {
+    WorkLimit timer = room(false, 1, () -> 0).forNextWrite().timer(Duration.ofSeconds(1));
+    assertThat(timer.isReached()).isFalse();
+    nanos += Duration.ofSeconds(9).toNanos();
+    assertThat(timer.isReached()).isFalse();
+    nanos += Duration.ofSeconds(2).toNanos();
+    assertThat(timer.isReached()).isTrue();
+  }
 
   @Test
   void aFullDiskRefusesOnlyWritesThatGrowTables() {
@@ -76,6 +106,7 @@ class WriteRoomTest {
     WriteAdmission write =
         new WriteRoom(
                 new EpochScheduler(0),
+                clock,
                 STORE_BYTES,
                 new FullestDisk(1, 8 << 20, false),
                 () -> usage,
@@ -93,6 +124,7 @@ class WriteRoomTest {
     scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
     return new WriteRoom(
         scheduler,
+        clock,
         STORE_BYTES,
         new FullestDisk(diskFull ? 0 : 1, Long.MAX_VALUE, false),
         () -> usage,

@@ -173,6 +173,7 @@ class WriteSequencerTest implements ShardRequests {
             shard,
             new WriteRoom(
                 new EpochScheduler(0),
+                worker.platform().clock(),
                 1 << 30,
                 new FullestDisk(1, Long.MAX_VALUE, false),
                 () -> empty,

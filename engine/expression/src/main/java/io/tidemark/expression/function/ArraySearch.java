@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
@@ -14,7 +15,7 @@ final class ArraySearch implements Arguments.Formula {
   private final boolean any;
   private @Nullable Vector lastArray;
   private int scans;
-  private int[] sorted = new int[0];
+  private final Kept<int[]> order = new Kept<>();
 
   ArraySearch(Comparison comparison, boolean any) {
     this.comparison = comparison;
@@ -30,29 +31,36 @@ final class ArraySearch implements Arguments.Formula {
     if (arguments.isNull(0)) {
       return array.size == 0 ? !any : null;
     }
-    return isSorted(array)
-        ? search(arguments.vector(0), arguments.row(), array)
-        : scan(arguments.vector(0), arguments.row(), array);
+    int[] sorted = sorted(array);
+    return sorted == null
+        ? scan(arguments.vector(0), arguments.row(), array)
+        : search(arguments.vector(0), arguments.row(), array, sorted);
   }
 
-  private boolean isSorted(Vector array) {
+  /** Returns the order of the elements that are not NULL, or null if it is not worth knowing. */
+  private int @Nullable [] sorted(Vector array) {
     if (comparison != (any ? Comparison.EQUAL : Comparison.DIFFERENT)) {
-      return false;
+      return null;
     }
-    if (!array.equals(lastArray)) {
+    int[] sorted = scans == SCANS_BEFORE_SORTING ? order.get() : null;
+    if (!array.equals(lastArray) || (scans == SCANS_BEFORE_SORTING && sorted == null)) {
       lastArray = array;
       scans = 0;
     }
-    if (scans < SCANS_BEFORE_SORTING && ++scans == SCANS_BEFORE_SORTING) {
-      sorted =
-          IntStream.range(0, array.size)
-              .filter(i -> !array.isNull(i))
-              .boxed()
-              .sorted((i, j) -> RowOrder.compareValues(array, i, array, j))
-              .mapToInt(Integer::intValue)
-              .toArray();
+    if (scans == SCANS_BEFORE_SORTING) {
+      return sorted;
     }
-    return scans == SCANS_BEFORE_SORTING;
+    if (++scans < SCANS_BEFORE_SORTING) {
+      return null;
+    }
+    return order.set(
+        IntStream.range(0, array.size)
+            .filter(i -> !array.isNull(i))
+            .boxed()
+            .sorted((i, j) -> RowOrder.compareValues(array, i, array, j))
+            .mapToInt(Integer::intValue)
+            .toArray(),
+        (long) Integer.BYTES * array.size);
   }
 
   private @Nullable Boolean scan(Vector values, int row, Vector array) {
@@ -67,7 +75,7 @@ final class ArraySearch implements Arguments.Formula {
     return sawNull ? null : !any;
   }
 
-  private @Nullable Boolean search(Vector values, int row, Vector array) {
+  private @Nullable Boolean search(Vector values, int row, Vector array, int[] sorted) {
     int low = 0;
     int high = sorted.length;
     while (low < high) {

@@ -12,14 +12,22 @@ public final class OneShard implements ShardAccess {
   private static final ShardReads READS = new ShardReads(QueryMemory.DETACHED);
 
   private final Supplier<ShardReader> reader;
+  private final WorkLimit limit;
 
   public OneShard(ShardReader reader) {
+    this(reader, WorkLimit.NONE);
+  }
+
+  /** Reads pages under a limit. */
+  public OneShard(ShardReader reader, WorkLimit limit) {
     this.reader = () -> reader;
+    this.limit = limit;
   }
 
   /** Stands for the shard of a page's latest rows. */
   OneShard(PageReader page) {
     reader = page::lastShard;
+    limit = WorkLimit.NONE;
   }
 
   @Override
@@ -35,6 +43,6 @@ public final class OneShard implements ShardAccess {
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
     return CompletableFuture.completedFuture(
-        READS.read(request, reader.get(), _ -> null, _ -> WorkLimit.NONE));
+        READS.read(request, reader.get(), _ -> null, _ -> limit));
   }
 }

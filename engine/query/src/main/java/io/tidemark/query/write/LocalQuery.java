@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -25,7 +26,7 @@ final class LocalQuery {
       ShardReader shard,
       Consumer<Batch> sink) {
     Catalog catalog = new Catalog(0, table.id().value() + 1, List.of(table));
-    QueryContext context = Bindings.of(values).contextOn(new OneShard(shard));
+    QueryContext context = Bindings.of(values).contextOn(new OneShard(shard, WorkLimit.current()));
     try (Cursor cursor = new PlannedQuery(plan, catalog).open(context)) {
       for (Step step = cursor.next(); !(step instanceof Step.Done); step = cursor.next()) {
         if (step instanceof Step.Rows(Batch rows)) {

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.compiler.StoredLayouts;
@@ -83,6 +84,7 @@ final class Merge {
   long apply(List<Proposals> statements, long firstRow, boolean oneStatement) {
     long passed = 0;
     for (Proposals proposals : statements) {
+      WorkLimit.current().check();
       Clause clause = new Clause(proposals.action(), oneStatement);
       RowBuffer rows = new RowBuffer(Shape.whole(proposals.action().proposedTypes()));
       RowBuffer run = new RowBuffer(Shape.whole(proposals.action().proposedTypes()));

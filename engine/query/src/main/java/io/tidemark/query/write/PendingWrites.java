@@ -56,7 +56,10 @@ public final class PendingWrites implements Transaction {
         run -> {
           PendingWrites writes = new PendingWrites(memory, upload, new TablesRead());
           if (write instanceof Statement.Insert insert) {
-            writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
+            // A long clause runs here, as it does in a larger transaction.
+            if (insert.onConflict() == null || !EpochWork.isTooLong(insert.onConflict())) {
+              writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
+            }
             return writes
                 .insertQuery(insert, catalog, context, run, null)
                 .thenCompose(_ -> writes.prepare())

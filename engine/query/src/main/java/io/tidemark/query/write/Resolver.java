@@ -110,8 +110,16 @@ record Resolver(
    */
   Resolved statement(WireReader in) {
     ShardReader shard = new MeteredReader(target.shard(), admission);
-    Statement.Write write = Codec.decode(in.readBytes(), Statement.Write.class);
-    Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), in.readBytes());
+    byte[] statement = in.readBytes();
+    byte[] parameters = in.readBytes();
+    if (statement.length + parameters.length > EpochWork.MAX_BYTES) {
+      throw new MeteredReader.TooLong();
+    }
+    Statement.Write write = Codec.decode(statement, Statement.Write.class);
+    if (EpochWork.isTooLong(RowEdit.expressionsOf(write))) {
+      throw new MeteredReader.TooLong();
+    }
+    Bindings bindings = Bindings.decode(RowEdit.parametersOf(write), parameters);
     RowEdit edit =
         new RowEdit(
             write,

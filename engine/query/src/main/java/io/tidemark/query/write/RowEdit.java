@@ -208,7 +208,7 @@ final class RowEdit {
   }
 
   /** Returns the condition, and then the new row's expressions. */
-  private static List<Expr> expressionsOf(Statement.Write write) {
+  static List<Expr> expressionsOf(Statement.Write write) {
     return switch (write) {
       case Statement.Update update ->
           Stream.concat(Stream.of(update.condition()), update.newRow().stream()).toList();

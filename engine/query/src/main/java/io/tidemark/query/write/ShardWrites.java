@@ -161,7 +161,7 @@ public final class ShardWrites {
       @Nullable RelationId build) {
     List<Resolved> resolved;
     try {
-      resolved = resolver.get();
+      resolved = EpochWork.firstTry(admission, resolver);
       resolved.forEach(each -> each.change().checkUnique(target.shard()));
     } catch (MeteredReader.TooLong _) {
       return ifTooLong.get();

@@ -280,8 +280,9 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       write.truncatedUpTo = removeNextRows(table, this::store);
       return write.truncatedUpTo == null;
     }
+    Resolver resolver = new Resolver(target, admission, write.terms, _ -> table);
     Resolver.Part part =
-        new Resolver(target, admission, write.terms, _ -> table).partOf(writes, write.mergedRows);
+        EpochWork.lastTry(admission, () -> resolver.partOf(writes, write.mergedRows));
     boolean isLast = part.mergedRows() == writes.proposedRows();
     write.mergedRows = isLast ? 0 : part.mergedRows();
     part.resolved().change().checkUnique(target.shard());

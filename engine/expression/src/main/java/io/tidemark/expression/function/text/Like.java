@@ -3,6 +3,7 @@ package io.tidemark.expression.function.text;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.TEXT;
 
+import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.expression.function.kernel.ByteSlice;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.expression.function.kernel.Kernel;
@@ -33,11 +34,18 @@ public final class Like implements Kernel.Limited {
   private final boolean ignoresCase;
   private final boolean negated;
 
-  /** The last pattern and escape, which mostly are constants, and the bytes and wildcards in it. */
-  private final BytesVector source = new BytesVector();
-
-  private int[] tokens = {};
+  private final Kept<Compiled> last = new Kept<>();
   private long uncheckedSteps;
+
+  /** A pattern and its escape, which mostly are constants, and the bytes and wildcards in it. */
+  private static final class Compiled {
+    final BytesVector source = new BytesVector();
+    final int[] tokens;
+
+    Compiled(int[] tokens) {
+      this.tokens = tokens;
+    }
+  }
 
   private Like(boolean ignoresCase, boolean negated) {
     this.ignoresCase = ignoresCase;
@@ -58,18 +66,16 @@ public final class Like implements Kernel.Limited {
   @Override
   public void apply(Vector[] arguments, int[] rows, int count, Vector result, RowLimits limits) {
     BytesVector texts = (BytesVector) arguments[0];
+    Compiled pattern = last.get();
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      if (!isCompiled(arguments, row)) {
-        tokens =
-            tokenize(
-                ((BytesVector) arguments[1]).text(row),
-                arguments.length > 2 ? ((BytesVector) arguments[2]).text(row) : "\\");
-        source.clear();
-        Arrays.stream(arguments).skip(1).forEach(argument -> source.addFrom(argument, row));
+      if (pattern == null || !isSource(pattern.source, arguments, row)) {
+        pattern = compile(arguments, row);
       }
+      int[] tokens = pattern.tokens;
       boolean matches =
           matches(
+              tokens,
               texts.data,
               texts.starts[row],
               texts.starts[row] + texts.lengths[row],
@@ -87,13 +93,23 @@ public final class Like implements Kernel.Limited {
     }
   }
 
-  private boolean isCompiled(Vector[] arguments, int row) {
+  private Compiled compile(Vector[] arguments, int row) {
+    Compiled pattern =
+        new Compiled(
+            tokenize(
+                ((BytesVector) arguments[1]).text(row),
+                arguments.length > 2 ? ((BytesVector) arguments[2]).text(row) : "\\"));
+    Arrays.stream(arguments).skip(1).forEach(argument -> pattern.source.addFrom(argument, row));
+    return last.set(pattern, pattern.source.used + (long) Integer.BYTES * pattern.tokens.length);
+  }
+
+  private static boolean isSource(BytesVector source, Vector[] arguments, int row) {
     for (int i = 0; i < source.size; i++) {
       if (RowOrder.compareValues(source, i, arguments[i + 1], row) != 0) {
         return false;
       }
     }
-    return source.size > 0;
+    return true;
   }
 
   private int[] tokenize(String pattern, String escapeText) {
@@ -117,7 +133,7 @@ public final class Like implements Kernel.Limited {
   }
 
   /** On a mismatch only the latest run needs to take one more character. */
-  private boolean matches(byte[] text, int from, int to, long steps) {
+  private boolean matches(int[] tokens, byte[] text, int from, int to, long steps) {
     int at = from;
     int token = 0;
     int afterRun = -1;
@@ -126,7 +142,7 @@ public final class Like implements Kernel.Limited {
       boolean more = token < tokens.length;
       if (more && tokens[token] == ANY_RUN) {
         afterRun = ++token;
-        runEnd = nextCandidate(text, at, to, token);
+        runEnd = nextCandidate(tokens, text, at, to, token);
         at = runEnd;
       } else if (more && (tokens[token] == ANY_ONE || tokens[token] == fold(text[at]))) {
         at = tokens[token++] == ANY_ONE ? Utf8.advance(text, at, to, 1) : at + 1;
@@ -141,7 +157,7 @@ public final class Like implements Kernel.Limited {
           throw RowLimits.tooManySteps();
         }
         spend(at - runEnd);
-        runEnd = nextCandidate(text, Utf8.advance(text, runEnd, to, 1), to, afterRun);
+        runEnd = nextCandidate(tokens, text, Utf8.advance(text, runEnd, to, 1), to, afterRun);
         at = runEnd;
         token = afterRun;
       }
@@ -153,7 +169,7 @@ public final class Like implements Kernel.Limited {
   }
 
   /** Skips to where a token could match. */
-  private int nextCandidate(byte[] text, int at, int to, int token) {
+  private int nextCandidate(int[] tokens, byte[] text, int at, int to, int token) {
     if (token == tokens.length) {
       return to;
     }

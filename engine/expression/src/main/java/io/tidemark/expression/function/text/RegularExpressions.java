@@ -1,5 +1,8 @@
 package io.tidemark.expression.function.text;
 
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import io.tidemark.expression.function.kernel.LastPattern;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -41,6 +44,14 @@ public final class RegularExpressions {
 
   /** With these, or with groups among alternatives, RE2 chooses other parts than PostgreSQL. */
   private static final Pattern NOT_GREEDY = Pattern.compile("[*+?}]\\?");
+
+  /** An instruction, with its places and threads in a matcher, each of which notes all groups. */
+  private static final int INSTRUCTION_BYTES = 128;
+
+  private static final int GROUP_BYTES = 16;
+
+  /** A class such as {@code \pL} is a long list of ranges. */
+  private static final int UNICODE_CLASS_BYTES = 6 << 10;
 
   private RegularExpressions() {}
 
@@ -137,88 +148,74 @@ public final class RegularExpressions {
 
   private static final class Match implements Arguments.Formula {
     private final boolean negated;
-    private final boolean revised;
-    private final int flags;
-    private String lastSource = "";
-    private Pattern last = Pattern.compile("");
+    private final LastPattern<Pattern> patterns;
 
     Match(String operator, boolean revised) {
-      this.revised = revised;
       negated = operator.startsWith("!");
-      flags = Pattern.DOTALL | (operator.endsWith("*") ? Pattern.CASE_INSENSITIVE : 0);
+      int flags = Pattern.DOTALL | (operator.endsWith("*") ? Pattern.CASE_INSENSITIVE : 0);
+      patterns = kept(source -> compile(source, flags, revised));
     }
 
     @Override
     public Boolean apply(Arguments arguments) {
-      String source = arguments.text(1);
-      if (!source.equals(lastSource)) {
-        last = revised ? compileForAscii(source, flags) : compile(source, flags);
-        lastSource = source;
-      }
-      return last.matcher(new MeteredText(arguments, last).readAtMost(1)).find() != negated;
+      Pattern pattern = patterns.of(arguments.text(1));
+      return pattern.matcher(new MeteredText(arguments, pattern).readAtMost(1)).find() != negated;
     }
   }
 
   /** Gives what the first group matches, or what the whole pattern does if it has none. */
   private static final class Part implements Arguments.Formula {
-    private final boolean revised;
-    private String lastSource = "";
-    private Pattern last = Pattern.compile("");
+    private final LastPattern<Pattern> patterns;
 
     Part(boolean revised) {
-      this.revised = revised;
+      patterns = kept(source -> checked(source, revised));
+    }
+
+    private static Pattern checked(String source, boolean revised) {
+      Pattern pattern = compile(source, Pattern.DOTALL | Pattern.LONGEST_MATCH, revised);
+      if (NOT_GREEDY.matcher(source).find() || (pattern.groupCount() > 0 && source.contains("|"))) {
+        throw SqlException.unsupported("a lazy quantifier, or a group and |, in substring,");
+      }
+      return pattern;
     }
 
     @Override
     public @Nullable String apply(Arguments arguments) {
-      String source = arguments.text(1);
-      if (!source.equals(lastSource)) {
-        int flags = Pattern.DOTALL | Pattern.LONGEST_MATCH;
-        Pattern next = revised ? compileForAscii(source, flags) : compile(source, flags);
-        if (NOT_GREEDY.matcher(source).find() || (next.groupCount() > 0 && source.contains("|"))) {
-          throw SqlException.unsupported("a lazy quantifier, or a group and |, in substring,");
-        }
-        last = next;
-        lastSource = source;
-      }
-      Matcher match = last.matcher(new MeteredText(arguments, last).readAtMost(1));
-      return match.find() ? match.group(Math.min(1, last.groupCount())) : null;
+      Pattern pattern = patterns.of(arguments.text(1));
+      Matcher match = pattern.matcher(new MeteredText(arguments, pattern).readAtMost(1));
+      return match.find() ? match.group(Math.min(1, pattern.groupCount())) : null;
     }
   }
 
   private static final class Replacement implements Arguments.Formula {
     private final boolean revised;
-    private String lastSource = "";
-    private int lastFlags;
-    private Pattern last = Pattern.compile("");
+    private final LastPattern<Pattern> withCase = kept(source -> checked(source, 0));
+    private final LastPattern<Pattern> withoutCase =
+        kept(source -> checked(source, Pattern.CASE_INSENSITIVE));
 
     Replacement(boolean revised) {
       this.revised = revised;
+    }
+
+    private Pattern checked(String source, int flags) {
+      if (NOT_GREEDY.matcher(source).find()) {
+        throw SqlException.unsupported("a quantifier that is not greedy, in regexp_replace,");
+      }
+      return compile(source, flags | Pattern.DOTALL | Pattern.LONGEST_MATCH, revised);
     }
 
     @Override
     public String apply(Arguments arguments) {
       String source = arguments.text(1);
       String options = arguments.count() > 3 ? arguments.text(3) : "";
-      int flags =
-          Pattern.DOTALL
-              | Pattern.LONGEST_MATCH
-              | (options.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
       if (!options.replace("g", "").replace("i", "").isEmpty()) {
         throw SqlException.unsupported("a flag of regexp_replace other than g and i");
       }
-      if (!source.equals(lastSource) || flags != lastFlags) {
-        if (NOT_GREEDY.matcher(source).find()) {
-          throw SqlException.unsupported("a quantifier that is not greedy, in regexp_replace,");
-        }
-        last = revised ? compileForAscii(source, flags) : compile(source, flags);
-        lastSource = source;
-        lastFlags = flags;
-      }
-      MeteredText metered = new MeteredText(arguments, last);
+      Pattern pattern = (options.contains("i") ? withoutCase : withCase).of(source);
+      MeteredText metered = new MeteredText(arguments, pattern);
       String text = metered.toString();
       // Each search may read on to the text's end.
-      Matcher match = last.matcher(metered.readAtMost(options.contains("g") ? text.length() : 1));
+      Matcher match = pattern.matcher(metered.readAtMost(options.contains("g") ? text.length() : 1));
       String template = arguments.text(2);
       StringBuilder result = new StringBuilder();
       int copied = 0;
@@ -231,7 +228,7 @@ public final class RegularExpressions {
         if (steps < 0) {
           throw RowLimits.tooManySteps();
         }
-        expand(template, match, result.append(text, copied, match.start()), arguments);
+        expand(source, template, match, result.append(text, copied, match.start()), arguments);
         copied = match.end();
         from = match.start() < copied ? copied : after(text, copied);
         arguments.checkLength(result.length());
@@ -244,14 +241,14 @@ public final class RegularExpressions {
       return revised && at < text.length() ? text.offsetByCodePoints(at, 1) : at + 1;
     }
 
-    private void expand(String template, Matcher match, StringBuilder result, Arguments row) {
+    private static void expand(String source, String template, Matcher match, StringBuilder result, Arguments row) {
       for (int at = 0; at < template.length(); ) {
         char next =
             template.charAt(at) == '\\' && at + 1 < template.length()
                 ? template.charAt(at + 1)
                 : ' ';
         int group = "&123456789".indexOf(next);
-        if (group > 0 && lastSource.contains("|")) {
+        if (group > 0 && source.contains("|")) {
           throw SqlException.unsupported("a group of a pattern with |, in regexp_replace,");
         }
         if (group < 0) {
@@ -265,6 +262,20 @@ public final class RegularExpressions {
     }
   }
 
+  private static LastPattern<Pattern> kept(Function<String, Pattern> compiler) {
+    return new LastPattern<>(compiler, RegularExpressions::bytesOf);
+  }
+
+  private static long bytesOf(String source, Pattern pattern) {
+    long classes =
+        IntStream.range(1, source.length())
+            .filter(at -> source.regionMatches(true, at - 1, "\\p", 0, 2))
+            .count();
+    return (long) pattern.programSize() * (INSTRUCTION_BYTES + GROUP_BYTES * pattern.groupCount())
+        + classes * UNICODE_CLASS_BYTES
+        + 4L * pattern.pattern().length();
+  }
+
   /** Estimates how many instructions a pattern's counted repetitions become. */
   private static long writtenOut(String source) {
     long instructions = 0;
@@ -273,6 +284,10 @@ public final class RegularExpressions {
           Long.parseLong(count.group(2)) * (count.group(1).isEmpty() ? 1 : count.start());
     }
     return instructions;
+  }
+
+  private static Pattern compile(String source, int flags, boolean revised) {
+    return revised ? compileForAscii(source, flags) : compile(source, flags);
   }
 
   /** As {@link #compile}, but only ASCII letters have a case. */

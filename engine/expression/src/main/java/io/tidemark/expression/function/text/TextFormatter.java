@@ -2,6 +2,7 @@ package io.tidemark.expression.function.text;
 
 import static io.tidemark.types.SqlType.TEXT;
 
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.expression.function.kernel.Coercions;
@@ -33,10 +34,10 @@ final class TextFormatter implements Arguments.Formula {
   private record Piece(
       String before, int argument, char type, int width, int widthArgument, boolean left) {}
 
+  private record Format(List<Piece> pieces, String end) {}
+
   private final List<SqlType> types;
-  private String pattern = "";
-  private List<Piece> pieces = List.of();
-  private String end = "";
+  private final LastPattern<Format> formats = LastPattern.ofFormats(this::parse);
 
   private TextFormatter(List<SqlType> types) {
     this.types = types;
@@ -55,11 +56,10 @@ final class TextFormatter implements Arguments.Formula {
   public @Nullable String apply(Arguments a) {
     if (a.isNull(0)) {
       return null;
-    } else if (!a.text(0).equals(pattern)) {
-      parse(a.text(0));
     }
+    Format format = formats.of(a.text(0));
     StringBuilder text = new StringBuilder();
-    for (Piece piece : pieces) {
+    for (Piece piece : format.pieces) {
       String value = convert(piece.type, textOf(a, piece.argument));
       String given = piece.widthArgument == 0 ? null : textOf(a, piece.widthArgument);
       long width =
@@ -71,14 +71,14 @@ final class TextFormatter implements Arguments.Formula {
       int after = (width < 0 || piece.left) ? (int) missing : 0;
       text.append(piece.before).repeat(' ', (int) missing - after).append(value).repeat(' ', after);
     }
-    return text.append(end).toString();
+    return text.append(format.end).toString();
   }
 
   private @Nullable String textOf(Arguments a, int argument) {
     return TextFormat.format(types.get(argument), a.vector(argument), a.row());
   }
 
-  private void parse(String wanted) {
+  private Format parse(String wanted) {
     List<Piece> found = new ArrayList<>();
     StringBuilder plain = new StringBuilder();
     int last = 0;
@@ -103,9 +103,7 @@ final class TextFormatter implements Arguments.Formula {
               !specifier.group("left").isEmpty()));
       plain.setLength(0);
     }
-    end = specifier.appendTail(plain).toString();
-    pieces = found;
-    pattern = wanted;
+    return new Format(found, specifier.appendTail(plain).toString());
   }
 
   private int next(@Nullable String position, int last) {

@@ -4,6 +4,7 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.expression.function.kernel.Overload;
@@ -35,8 +36,8 @@ public final class TimePatterns implements Arguments.Formula {
               + "|\"(?<quoted>[^\"\\\\]*)\"|(?<plain>[^A-Za-z\"\\\\]|T(?![HMZ])|Z)|.");
 
   private final Zone zone;
-  private String pattern = "";
-  private List<Function<OffsetDateTime, String>> parts = List.of();
+  private final LastPattern<List<Function<OffsetDateTime, String>>> patterns =
+      LastPattern.ofFormats(TimePatterns::parse);
 
   public TimePatterns(Zone zone) {
     this.zone = zone;
@@ -57,10 +58,8 @@ public final class TimePatterns implements Arguments.Formula {
 
   @Override
   public @Nullable String apply(Arguments arguments) {
-    if (!arguments.text(1).equals(pattern)) {
-      parts = parse(RowLimits.checkedFormat(arguments.text(1)));
-      pattern = arguments.text(1);
-    }
+    String pattern = RowLimits.checkedFormat(arguments.text(1));
+    List<Function<OffsetDateTime, String>> parts = patterns.of(pattern);
     long instant = arguments.integer(0);
     if (!Timestamps.isFinite(instant)) {
       return null;

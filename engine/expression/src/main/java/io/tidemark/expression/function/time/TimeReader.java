@@ -4,6 +4,7 @@ import static io.tidemark.types.SqlType.DATE;
 import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.expression.function.kernel.Kernel;
@@ -57,8 +58,7 @@ public final class TimeReader {
   private record Field(Kind kind, String keyword, boolean unpadded, boolean ordinal) {}
 
   private final Pattern syntax;
-  private String format = "";
-  private List<Field> fields = List.of();
+  private final LastPattern<List<Field>> formats = LastPattern.ofFormats(this::parse);
   private String text = "";
   private int at;
 
@@ -94,11 +94,17 @@ public final class TimeReader {
   }
 
   private TimeParts read(Arguments arguments) {
-    if (!arguments.text(1).equals(format)) {
-      fields = parse(RowLimits.checkedFormat(arguments.text(1)));
-      format = arguments.text(1);
-    }
+    List<Field> fields = formats.of(RowLimits.checkedFormat(arguments.text(1)));
     text = arguments.text(0);
+    try {
+      return read(fields);
+    } finally {
+      // Nobody is charged for this copy, and thousands of readers may each make one.
+      text = "";
+    }
+  }
+
+  private TimeParts read(List<Field> fields) {
     at = 0;
     surplus = 0;
     TimeParts parts = new TimeParts(text);

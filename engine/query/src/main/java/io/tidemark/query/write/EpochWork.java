@@ -1,0 +1,69 @@
+package io.tidemark.query.write;
+
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.OnConflict;
+import io.tidemark.query.WriteAdmission;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * What a write's expressions may cost inside an epoch, while all commits wait. Decoding, planning
+ * and compiling cannot be stopped, so their input is bounded. Evaluation can, also within a row.
+ */
+final class EpochWork {
+  /** For an encoded statement with its parameters. */
+  static final int MAX_BYTES = 1 << 20;
+
+  private static final int MAX_TERMS = 5000;
+  private static final Duration USUAL_TIME = Duration.ofMillis(250);
+  private static final Duration LONGEST_TIME = Duration.ofSeconds(1);
+
+  private EpochWork() {}
+
+  static boolean isTooLong(List<Expr> expressions) {
+    return Expr.exceed(expressions, MAX_TERMS);
+  }
+
+  static boolean isTooLong(OnConflict clause) {
+    return isTooLong(
+        Stream.concat(Stream.of(clause.condition()), clause.newRow().stream()).toList());
+  }
+
+  /**
+   * Resolves a request that has a slower form.
+   *
+   * @throws MeteredReader.TooLong if it has to take that
+   */
+  static <T> T firstTry(WriteAdmission admission, Supplier<T> work) {
+    return within(admission.timer(USUAL_TIME), MeteredReader.TooLong::new, work);
+  }
+
+  /** Resolves the next few rows of a staged write, which has no slower form. */
+  static <T> T lastTry(WriteAdmission admission, Supplier<T> work) {
+    return within(admission.timer(LONGEST_TIME), EpochWork::tooCostly, work);
+  }
+
+  private static SqlException tooCostly() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the expressions of ON CONFLICT take more than %d s for a few rows, and the write had no effect; add RETURNING, with which they may take longer"
+            .formatted(LONGEST_TIME.toSeconds()));
+  }
+
+  /** The limit throws by itself, since a query that meets {@link WorkLimit.Reached} goes on. */
+  private static <T> T within(WorkLimit time, Supplier<RuntimeException> end, Supplier<T> work) {
+    WorkLimit limit =
+        () -> {
+          if (time.isReached()) {
+            throw end.get();
+          }
+          return false;
+        };
+    return limit.over(work);
+  }
+}
