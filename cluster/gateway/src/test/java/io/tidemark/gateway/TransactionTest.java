@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -216,6 +218,17 @@ class TransactionTest extends GatewayFixture {
     assertThat(client.query(String.join(";", "SELECT current_user", CREATE, "SELECT 'made'", READ)))
         .endsWith("SELECT 1", "ready I");
     assertThat(cluster.ddl).hasSize(1);
+  }
+
+  @Test
+  void aCostlyDefaultDoesNotHoldTheSessionsThread() throws IOException {
+    String costly =
+        IntStream.range(0, 60)
+            .mapToObj("repeat('some words ', 1000000) ~* '(bad|worse) +%d'"::formatted)
+            .collect(Collectors.joining(" OR "));
+    assertThat(client.query("ALTER TABLE notes ADD COLUMN bad bool DEFAULT (%s)".formatted(costly)))
+        .contains("ERROR 54000");
+    assertThat(cluster.ddl).isEmpty();
   }
 
   @Test

@@ -2,12 +2,12 @@ package io.tidemark.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.TextFormat;
-import io.tidemark.expression.function.Functions;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -51,8 +51,7 @@ class ManyPatternsTest {
   }
 
   /** Gives one row to many evaluators twice, which stay alive as those of views do. */
-  private static void runMany(
-      String expected, String function, Expr.Literal... arguments) {
+  private static void runMany(String expected, String function, Expr.Literal... arguments) {
     Vector[] columns = new Vector[arguments.length];
     Expr[] references = new Expr[arguments.length];
     for (int i = 0; i < arguments.length; i++) {

@@ -1,7 +1,7 @@
 package io.tidemark.query;
 
-import java.time.Duration;
 import io.tidemark.types.WorkLimit;
+import java.time.Duration;
 
 /** Decides how much of an epoch one write may take. All views wait while a write runs. */
 public interface WriteAdmission {

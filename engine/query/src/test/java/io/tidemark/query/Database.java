@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A catalog and its shards, with one thread that applies writes and keeps the views up to date. */
@@ -46,6 +47,7 @@ public final class Database {
   private int firstNewId;
   private SqlException blocked;
   private long epoch;
+  private LongSupplier clockNanos = () -> 0;
 
   Database(List<? extends ShardWriter> shards) {
     this.shards = shards;
@@ -53,6 +55,12 @@ public final class Database {
 
   public static Database onHeap(int shardCount) {
     return new Database(Stream.generate(HeapShard::new).limit(shardCount).toList());
+  }
+
+  /** Lets time pass for the views that are created from now on. */
+  Database inRealTime() {
+    clockNanos = System::nanoTime;
+    return this;
   }
 
   public static String example(String file) {
@@ -88,7 +96,7 @@ public final class Database {
       catalog = catalog.adding(create.relation());
       catalog.builds().forEach(build -> catalog = catalog.publishing(build));
     }
-    plan = DataflowPlan.of(catalog, shards.size());
+    plan = DataflowPlan.of(catalog, shards.size(), Map.of(), clockNanos, null);
     dataflow = plan.newDataflow();
     runEpoch();
     return this;

@@ -3,6 +3,7 @@ package io.tidemark.gateway.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
+import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Relation;
@@ -10,19 +11,25 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.text.TextFormat;
 import io.tidemark.types.text.Zone;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Computes columns' defaults where no query does. */
 final class Defaults {
+  /** Other sessions wait for the thread meanwhile. */
+  private static final Duration LONGEST_ROW = Duration.ofSeconds(1);
+
   private Defaults() {}
 
   /**
@@ -30,20 +37,30 @@ final class Defaults {
    * columns that are given need no time.
    */
   static List<Vector> of(Relation table, List<Integer> given, LongSupplier timeMicros, Zone zone) {
-    UnaryOperator<Vector> row = rowLimit();
+    Function<Expr, Vector> row = oneRow();
     return IntStream.range(0, table.columns().size())
         .mapToObj(column ->
             row.apply(
-                valueOf(
+                at(
                     ColumnDefault.of(table, column, zone),
                     given.contains(column) ? () -> 0 : timeMicros)))
         .toList();
   }
 
-  /** Returns what passes on the values of one row, until they take more than one query may. */
-  private static UnaryOperator<Vector> rowLimit() {
+  /** Returns what computes the values of one row, until they take too much memory or time. */
+  private static Function<Expr, Vector> oneRow() {
     AtomicLong bytes = new AtomicLong();
-    return value -> {
+    WorkLimit time = CostlyCursor.limit(LONGEST_ROW);
+    return constant -> {
+      Vector value;
+      try {
+        value = time.over(() -> Evaluator.valueOf(constant));
+      } catch (WorkLimit.Reached _) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the defaults of one row take more than %d s to compute"
+                .formatted(LONGEST_ROW.toSeconds()));
+      }
       QueryMemory.DETACHED.checkFits(bytes.addAndGet(value.memoryBytes(0)));
       return value;
     };
@@ -55,7 +72,7 @@ final class Defaults {
       return ddl;
     }
     List<ColumnDefault> defaults = new ArrayList<>(table.defaults());
-    UnaryOperator<Vector> row = rowLimit();
+    Function<Expr, Vector> row = oneRow();
     defaults.replaceAll(each ->
         each.column() < earlierWidth
             ? each
@@ -64,7 +81,7 @@ final class Defaults {
                     each.value(),
                     literal(
                         table.types().get(each.column()),
-                        row.apply(valueOf(each.valueIn(zone), timeMicros))))
+                        row.apply(at(each.valueIn(zone), timeMicros))))
                 .writtenAs(each.written()));
     for (ColumnDefault each : defaults) {
       if (each.column() >= earlierWidth
@@ -76,10 +93,10 @@ final class Defaults {
     return new Statement.AddColumns(table.withBuilding(false).withDefaults(defaults), earlierWidth);
   }
 
-  private static Vector valueOf(Expr value, LongSupplier timeMicros) {
+  private static Expr at(Expr value, LongSupplier timeMicros) {
     LongVector now = new LongVector();
     now.add(value.usesNow() ? timeMicros.getAsLong() : 0);
-    return Evaluator.valueOf(at(value, literal(SqlType.TIMESTAMPTZ, now)));
+    return at(value, literal(SqlType.TIMESTAMPTZ, now));
   }
 
   private static Expr at(Expr expr, Expr now) {

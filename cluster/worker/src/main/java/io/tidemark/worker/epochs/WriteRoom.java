@@ -1,15 +1,15 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.runtime.CpuBudget;
-import io.tidemark.runtime.Clock;
-import java.time.Duration;
-import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.query.WriteAdmission;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.CpuBudget;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 

@@ -3,13 +3,13 @@ package io.tidemark.worker.epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.types.WorkLimit;
-import io.tidemark.runtime.Clock;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.query.WriteAdmission;
+import io.tidemark.runtime.Clock;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

@@ -10,6 +10,7 @@ import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.WorkLimit;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Charges one lane's time and memory to the task that is at work. */
@@ -28,6 +30,11 @@ final class ViewMeter implements WorkLimit {
 
   private static final long SAMPLE_NANOS = 1_000_000;
   private static final int QUESTIONS_PER_LOOK = 256;
+
+  /** No pacing makes one row cheaper, so formulas that take this long for one batch are stopped. */
+  private static final Duration LONGEST_BATCH = Duration.ofSeconds(10);
+
+  private static final long NO_BATCH = Long.MIN_VALUE;
 
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
@@ -51,6 +58,9 @@ final class ViewMeter implements WorkLimit {
   private StageSchedule.@Nullable Task current;
   private long sinceNanos;
 
+  /** The work on the batch that is being sent, or far below zero. */
+  private long batchNanos = NO_BATCH;
+
   ViewMeter(
       LongSupplier clockNanos,
       Function<RelationId, HeapGuard.Account> accounts,
@@ -67,10 +77,21 @@ final class ViewMeter implements WorkLimit {
   /** Charges a task, or with null none, from now on. Returns the one that was charged. */
   StageSchedule.@Nullable Task charge(StageSchedule.@Nullable Task task) {
     StageSchedule.Task before = current;
-    countUpTo(clockNanos.getAsLong());
+    var _ = countUpTo(clockNanos.getAsLong());
     current = task;
     HeapGuard.chargeTo(task == null ? null : accounts.apply(task.view()));
     return before;
+  }
+
+  /** Does the charged task's work on one batch, and fails its view if its formulas never end. */
+  <T> T overBatch(Supplier<T> work) {
+    long outer = batchNanos;
+    batchNanos = 0;
+    try {
+      return over(work);
+    } finally {
+      batchNanos = outer;
+    }
   }
 
   /** Never says so. Formulas ask between their rows, which lets a step of seconds be reported. */
@@ -79,20 +100,27 @@ final class ViewMeter implements WorkLimit {
     if (++questions % QUESTIONS_PER_LOOK == 0) {
       long now = clockNanos.getAsLong();
       if (now - sinceNanos > EpochScheduler.SLICE_NANOS) {
-        countUpTo(now);
+        batchNanos += countUpTo(now);
+      }
+      if (current != null && batchNanos > LONGEST_BATCH.toNanos()) {
+        throw ViewFailure.because(
+            current.culprit(),
+            "its expressions take more than %d s for one batch of rows"
+                .formatted(LONGEST_BATCH.toSeconds()));
       }
     }
     return false;
   }
 
-  private void countUpTo(long now) {
+  /** Returns the work since the last count. */
+  private long countUpTo(long now) {
     StageSchedule.Task task = current;
     long nanos = now - sinceNanos;
     long worked = withoutWaits(nanos, now);
     sinceNanos = now;
     if (task == null) {
       unchargedNanos += worked;
-      return;
+      return worked;
     }
     add(task, worked);
     if (nanos > NOTICED_NANOS) {
@@ -105,6 +133,7 @@ final class ViewMeter implements WorkLimit {
         throw ViewFailure.because(task.culprit(), "its epoch has been given up");
       }
     }
+    return worked;
   }
 
   /** Works as {@link Dataflow#reportCostsTo} does. */

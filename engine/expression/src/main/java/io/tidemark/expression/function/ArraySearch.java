@@ -1,7 +1,7 @@
 package io.tidemark.expression.function;
 
-import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -12,6 +11,7 @@ import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.worker.OneShard;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
+import io.tidemark.types.WorkLimit;
 import java.util.List;
 import java.util.function.Consumer;
 

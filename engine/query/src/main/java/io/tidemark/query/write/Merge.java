@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import io.tidemark.types.WorkLimit;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.compiler.StoredLayouts;
@@ -18,6 +17,7 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
+import io.tidemark.types.WorkLimit;
 import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;

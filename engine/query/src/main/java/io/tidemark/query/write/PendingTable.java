@@ -232,8 +232,8 @@ final class PendingTable {
 
   /**
    * Leaves a statement with ON CONFLICT to the shard, if its row count does not depend on what is
-   * stored, it is short, and no other kind of write has come before it. Such statements conflict only if the
-   * transaction has read the table.
+   * stored, it is short, and no other kind of write has come before it. Such statements conflict
+   * only if the transaction has read the table.
    */
   boolean tryToDefer(Proposals statement) {
     deletedKeys = null;
@@ -241,7 +241,10 @@ final class PendingTable {
       sendAhead();
     }
     if (mode != TableWrites.Mode.ONE_STATEMENT) {
-      if (!statement.action().alwaysWrites() || mode != TableWrites.Mode.PLAIN || hasRows() || EpochWork.isTooLong(statement.action())) {
+      if (!statement.action().alwaysWrites()
+          || mode != TableWrites.Mode.PLAIN
+          || hasRows()
+          || EpochWork.isTooLong(statement.action())) {
         return false;
       }
       statement.requireDistinctKeys(table);

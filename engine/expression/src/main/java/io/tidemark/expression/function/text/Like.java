@@ -3,9 +3,9 @@ package io.tidemark.expression.function.text;
 import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.expression.function.kernel.ByteSlice;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kept;
 import io.tidemark.expression.function.kernel.Kernel;
 import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.expression.function.kernel.RowLimits;

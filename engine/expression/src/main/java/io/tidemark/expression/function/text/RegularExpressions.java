@@ -1,13 +1,11 @@
 package io.tidemark.expression.function.text;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import io.tidemark.expression.function.kernel.LastPattern;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.types.SqlException;
@@ -16,6 +14,8 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.WorkLimit;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. RE2 runs them in time linear in the text. */
@@ -215,7 +215,8 @@ public final class RegularExpressions {
       MeteredText metered = new MeteredText(arguments, pattern);
       String text = metered.toString();
       // Each search may read on to the text's end.
-      Matcher match = pattern.matcher(metered.readAtMost(options.contains("g") ? text.length() : 1));
+      Matcher match =
+          pattern.matcher(metered.readAtMost(options.contains("g") ? text.length() : 1));
       String template = arguments.text(2);
       StringBuilder result = new StringBuilder();
       int copied = 0;
@@ -241,7 +242,8 @@ public final class RegularExpressions {
       return revised && at < text.length() ? text.offsetByCodePoints(at, 1) : at + 1;
     }
 
-    private static void expand(String source, String template, Matcher match, StringBuilder result, Arguments row) {
+    private static void expand(
+        String source, String template, Matcher match, StringBuilder result, Arguments row) {
       for (int at = 0; at < template.length(); ) {
         char next =
             template.charAt(at) == '\\' && at + 1 < template.length()

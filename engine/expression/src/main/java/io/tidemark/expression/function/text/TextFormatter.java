@@ -2,10 +2,10 @@ package io.tidemark.expression.function.text;
 
 import static io.tidemark.types.SqlType.TEXT;
 
-import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;

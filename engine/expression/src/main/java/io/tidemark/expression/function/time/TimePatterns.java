@@ -4,9 +4,9 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.types.SqlException;

@@ -4,10 +4,10 @@ import static io.tidemark.types.SqlType.DATE;
 import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
-import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.LastPattern;
 import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.expression.function.time.TimeParts.Part;

@@ -1,27 +1,27 @@
 #!/usr/bin/env python3
-"""An UPDATE that takes long on one row stops every commit of the cluster. Each worker in turn is left out for it, and the next one runs it again.
+"""A view whose expressions take long on one row holds up every commit for over 10 s at each try, until it is set aside.
 
-Steps: a row has a document of 4 MB, and one UPDATE by its key counts which of 150 patterns it matches.
-Right: it runs outside the epoch or is refused, and writes to another table wait for less than 10 s. CONTROL=1 computes the same in a SELECT.
+Steps: a view counts which of 150 patterns a document matches, and a document of 4 MB is inserted.
+Right: writes to another table wait for less than 10 s. CONTROL=1 inserts a short document.
 """
 import contextlib, os, threading, time
 
 from operatorlib import CONTROL, small
 from rig import Short, SqlError, bar
 
-PATTERNS, SECONDS = int(os.environ.get("PATTERNS", 150)), int(os.environ.get("SECONDS_WATCHED", 60))
+PATTERNS, SECONDS = int(os.environ.get("PATTERNS", 150)), int(os.environ.get("SECONDS_WATCHED", 45))
 
 
 def check(rig):
     cluster = small(rig, nodes=3)
     sql, confirmed, outcome = cluster.session(timeout=300), [], []
-    for statement in "CREATE TABLE beat (n int)", "CREATE TABLE docs (id int PRIMARY KEY, body text, score int)", "INSERT INTO docs VALUES (1, repeat('some words of a text ', 200000), 0)":
-        sql.read(statement)
     score = " + ".join(f"(body ~* '(bad|worse) +word{i}')::int" for i in range(PATTERNS))
+    for statement in "CREATE TABLE beat (n int)", "CREATE TABLE docs (id int PRIMARY KEY, body text)", f"CREATE MATERIALIZED VIEW scores AS SELECT id, {score} AS score FROM docs":
+        sql.read(statement)
 
     def send():
         with contextlib.suppress(OSError):
-            error = sql.refusal(f"SELECT {score} FROM docs WHERE id = 1" if CONTROL else f"UPDATE docs SET score = {score} WHERE id = 1")
+            error = sql.refusal(f"INSERT INTO docs VALUES (1, repeat('some words of a text ', {1 if CONTROL else 200000}))")
             outcome.append(f"{error or 'success'} after {time.monotonic() - began:.0f} s")
 
     time.sleep(5)

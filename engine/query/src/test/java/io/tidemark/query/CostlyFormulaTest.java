@@ -1,0 +1,33 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class CostlyFormulaTest {
+  @Test
+  void aViewThatTakesMinutesForOneRowFailsInTheMiddleOfIt() {
+    String score =
+        IntStream.range(0, 1000)
+            .mapToObj("body ~* '(bad|worse) +word%d'"::formatted)
+            .collect(Collectors.joining(" OR "));
+    Client client =
+        new Client(
+            Database.onHeap(1)
+                .inRealTime()
+                .create(
+                    """
+                    CREATE TABLE docs (id int PRIMARY KEY, body text);
+                    CREATE MATERIALIZED VIEW scores AS SELECT id, %s AS bad FROM docs;
+                    """
+                        .formatted(score)));
+
+    assertThatThrownBy(
+            () -> client.write("INSERT INTO docs VALUES (1, repeat('some words ', 400000))"))
+        .hasStackTraceContaining("10 s for one batch of rows");
+  }
+}
