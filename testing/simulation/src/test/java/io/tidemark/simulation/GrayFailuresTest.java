@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class GrayFailuresTest {
   private static final Shape FIVE = new Shape(5, 15, WorkerGroups.GROUPED_FROM, 1);
-  private static final Duration FAULT = ofSeconds(23);
-  private static final Duration SAMPLE = ofMillis(100);
+  private static final Duration FAULT = ofSeconds(25);
+  private static final Duration SAMPLE = ofMillis(50);
   private static final String TWO_COPIES =
       "SELECT value::bigint FROM tidemark.decisions WHERE name = 'shards_with_two_copies'";
   private static final String LEFT_OUT = "detail LIKE 'it is left out%'";
@@ -41,7 +41,7 @@ class GrayFailuresTest {
   private long struckMillis;
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NARROW_CONTROL")
+  @EnumSource
   void tablesStayFreshBesideAWorker(GrayFault fault) {
     start(FIVE);
     assertFreshThrough(fault, 4);
@@ -371,7 +371,12 @@ class GrayFailuresTest {
     strike(fault, victim);
     assertFresh(ages(FAULT, gateway));
 
-    assertThat(ages(ofSeconds(20), gateway)).as("once it has healed").allMatch(age -> age < 1000);
+    assertHealedAfter(ofSeconds(20), gateway);
+    assertHealedAfter(ofSeconds(10), gateway);
+  }
+
+  private void assertHealedAfter(Duration time, int gateway) {
+    assertThat(ages(time, gateway)).as("once it has healed").allMatch(age -> age < 1000);
     assertThat(nodes.nodesWhere("state <> 'up' OR shards_led = 0")).isEmpty();
     assertThat(nodes.query(TWO_COPIES)).containsExactly("0");
   }

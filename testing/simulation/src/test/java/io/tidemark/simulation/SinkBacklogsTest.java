@@ -85,6 +85,26 @@ class SinkBacklogsTest {
     assertThatTheTopicEquals("v");
   }
 
+  @Test
+  void whatItStoredBeforeAWaitCountsDuringIt() {
+    Bank.SCHEMA.subList(0, 2).forEach(this::run);
+    run(
+        "CREATE MATERIALIZED VIEW v AS SELECT payer FROM wires UNION ALL SELECT payer FROM cheques");
+    sink("v", "envelope = 'append'");
+    topics.away = true;
+    wire(0, 2000);
+    bank.logs.get("cheques").setReachable(false);
+    nodes.simulation.runFor(Duration.ofSeconds(40));
+    wire(2000, 2001);
+    assertThat(nodes.query("SELECT state FROM tidemark.relations WHERE name = 'v'"))
+        .containsExactly("behind");
+    assertThat(status("state")).isNotEqualTo("stopped");
+
+    run("ALTER SINK out SET (max_backlog = '1kB')");
+
+    assertThat(status("state")).isEqualTo("stopped");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10, 60})
   void anAppendingSinkIsGivenUpOnlyAfterALongOutage(int seconds) {
@@ -106,6 +126,7 @@ class SinkBacklogsTest {
         .startsWith("stopped its backlog has passed max_backlog")
         .endsWith("drop it and create it again on an empty topic");
     assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("new snapshot");
+    assertThat(topics.of("out")).isEmpty();
     run("DROP SINK out");
     run(
         "CREATE SINK out FROM v WITH (connector = 'simulated', topic = 'empty', %s)"

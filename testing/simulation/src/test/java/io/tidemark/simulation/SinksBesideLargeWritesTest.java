@@ -107,9 +107,12 @@ class SinksBesideLargeWritesTest {
         "CREATE SINK waits FROM ratios WITH (connector = 'simulated', topic = 'waits', envelope = 'upsert', key = 'n')");
     nodes.runAndWait("INSERT INTO loads SELECT 1, n, '' FROM generate_series(1, 3000) n");
     nodes.runAndWait("INSERT INTO loads VALUES (1, 0, '')");
+    String state = "SELECT state FROM tidemark.sinks WHERE name = 'waits'";
+    assertThat(nodes.query(state)).doesNotContain("stopped");
 
     nodes.runAndWait("ALTER SINK waits SET (max_backlog = '10kB')");
 
+    assertThat(nodes.query(state)).doesNotContain("stopped");
     nodes.runAndWait("DELETE FROM loads WHERE n = 0");
     assertThatItFolds("waits", "ratios");
   }

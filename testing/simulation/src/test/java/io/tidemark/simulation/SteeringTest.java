@@ -40,9 +40,9 @@ class SteeringTest {
   @ParameterizedTest
   @CsvSource({
     "0, 0.5, 400, 500",
-    "130, 0.2, 1000, 1400",
-    "170, 0.4, 1300, 1900",
-    "330, 0.2, 2300, 3300"
+    "130, 0.2, 950, 1200",
+    "170, 0.4, 1250, 1600",
+    "330, 0.2, 2200, 3200"
   })
   void epochsThatWaitStillTakeInTheLoad(long hopMillis, double load, long median, long worst) {
     start(load);
@@ -97,7 +97,7 @@ class SteeringTest {
     resumeAfter(20);
     sendFor(11);
     // The lanes need 8.6 s.
-    assertThat(lagsMillis.stream().takeWhile(lag -> lag > 500)).hasSizeLessThan(105);
+    assertThat(lagsMillis.stream().takeWhile(lag -> lag > 500)).hasSizeLessThan(100);
   }
 
   @ParameterizedTest
