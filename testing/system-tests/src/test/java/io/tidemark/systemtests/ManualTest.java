@@ -43,6 +43,7 @@ class ManualTest {
     List<Path> pages = new ArrayList<>(List.of(README, HOME.resolve("CHANGELOG.md")));
     pages.addAll(pagesIn("docs"));
     pages.addAll(pagesIn("releases"));
+    pages.add(HOME.resolve("engine/connectors/README.md"));
 
     List<String> broken = new ArrayList<>();
     for (Path page : pages) {

@@ -257,7 +257,7 @@ class RetentionTest {
 
     run("DROP SOURCE dropped CASCADE");
     assertThat(rows(counts)).containsExactly("kept3000");
-    run(source("dropped", "weights", "grams numeric", ""));
+    run(source("dropped", "weights", "grams numeric", ", on_error = 'reject'"));
     run("CREATE MATERIALIZED VIEW weighed AS TABLE dropped");
     await("dropped", send("weights", "k", "{\"grams\": \"heavy\"}"));
     assertThat(rows(counts)).containsExactly("dropped1", "kept3000");
