@@ -10,6 +10,8 @@
 
 **Test.** `PostgresFaultsTest.aDroppedSourcesSlotGoesAlthoughItsServerAndAllNodesWereAway`.
 
+A source that moved still left its slot, until [N203](N203-slot-of-a-moved-source.md).
+
 **Cost.** The log keeps the source's password meanwhile. So a leader that has tried for 30 days gives up, with a warning.
 
 **The opposite mistake** was found by reading. After a move to another server, a new snapshot or `DROP SOURCE` dropped any idle slot there that had the name in `slot`, whoever owned it. Now the reader first checks that the name is free, and has an epoch commit the server's identity before it makes the slot. A named slot is dropped only on that server. `PostgresFaultsTest.anotherClientsSlotOfTheSameNameIsNeverDropped` shows it.

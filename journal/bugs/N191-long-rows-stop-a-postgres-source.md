@@ -8,6 +8,8 @@
 
 **Fix.** An epoch takes no further chunk once its rows have a 64th of the heap beyond 512 bytes each.
 
-**Test.** `PostgresServersTest.manyLongRowsAreSpreadOverEpochs`. Its first version ran on three nodes, and passed without the fix.
+**Test.** `PostgresServersTest.manyLongRowsAreSpreadOverEpochsUpToWhatTheHeapHasRoomFor`. Its first version ran on three nodes, and passed without the fix.
+
+One row near the limit still stopped it, until [N204](N204-row-within-the-limit.md).
 
 **Cost.** On such a node, wide rows come at about 4 MB an epoch, in a copy too. Narrow rows are not affected.

@@ -10,4 +10,6 @@
 
 **Test.** `PostgresMigrationsTest.aNewSnapshotFillsOnlyColumnsWithNullThatNoViewReads`.
 
+**A column that came back** stayed NULL, and a new view could read it, as a tester's lead said. Its table is now copied again, which `aColumnThatHasItsNameAgainGetsItsValuesAgain` shows. If it is back with a type that does not fit, the source stops.
+
 **What is left.** A plain view counts as a query, so it does not hold a snapshot up, and then reads NULL.

@@ -6,6 +6,6 @@
 
 **Cause.** The stream goes by oids, and nothing compared the name.
 
-**Fix.** Each review and each copy stops if the table has another name and something else has its old one. That costs a query only while it is renamed. A plain rename is still followed: its rows are right, and a stop would have no way on.
+**Fix.** Each review and each copy stops if the table has another name and its old one leads to other rows ([N202](N202-view-under-a-renamed-table.md)). That costs a query only while it is renamed. A plain rename is still followed: its rows are right, and a stop would have no way on.
 
 **Test.** `PostgresMigrationsTest.aTableThatTakesTheNameStopsTheSource`, for tables and for schemas.

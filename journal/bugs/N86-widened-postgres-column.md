@@ -6,7 +6,7 @@
 
 **Cause.** A type was taken to fit if its values either fitted or failed to be read. And a source's table could not be widened.
 
-**Fix.** A snapshot is refused before it changes a row, unless every value of each type fits. The stop advises `ALTER TABLE … ALTER COLUMN … TYPE`, which is the widening of sources and keeps views' state. Refusing alone would have left a new source as the only way on.
+**Fix.** A snapshot is refused before it changes a row, unless every value of each type fits. At first all were taken to fit `text` ([N201](N201-padded-column-passes-for-text.md)). The stop advises `ALTER TABLE … ALTER COLUMN … TYPE`, which is the widening of sources and keeps views' state. Refusing alone would have left a new source as the only way on.
 
 **Test.** `PostgresMigrationsTest` runs the advised statements as written, for four types, in a schema with a dot, and inside a half-applied transaction. It also moves a view to a new source.
 

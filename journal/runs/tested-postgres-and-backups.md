@@ -1,6 +1,6 @@
 # The fixes of the PostgreSQL source and of backups, tested
 
-A model, the tester of PostgreSQL and backups, tested d11c5312c for 20 minutes on three CPUs of a busy machine, with PostgreSQL 15 and nodes of 1 GiB. The finds' scripts are in [open.txt](../../testing/known-bugs/open.txt), and the probes in [hunts/postgres](../../testing/known-bugs/hunts/postgres/probelib.py).
+A model, the tester of PostgreSQL and backups, tested d11c5312c for 20 minutes on three CPUs of a busy machine, with PostgreSQL 15 and nodes of 1 GiB. The finds have been fixed since, and the probes are in [hunts/postgres](../../testing/known-bugs/hunts/postgres/probelib.py).
 
 ## Finds
 

@@ -65,8 +65,10 @@ public interface Connectors {
    *
    * @param server a slot with a given name is somebody else's on any other
    * @param lsn and so it is if it is further than this
+   * @param moved the source at its present address, if it has only left this one
    */
-  default Future<Boolean> release(Relation.Source source, String server, long lsn) {
+  default Future<Boolean> release(
+      Relation.Source source, String server, long lsn, Relation.@Nullable Source moved) {
     return CompletableFuture.completedFuture(true);
   }
 

@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** How far a backup has each shard, and which shards need a new base. */
@@ -101,12 +103,25 @@ final class BackupChains {
    * before its chain's head, or it would need deltas from manifests before its own.
    */
   List<ToWorker.ShardHead> needingBases(long epoch, long number) {
+    IntPredicate isDue = holdsOthersBack().or(shard -> isLong(chains.get(shard), number));
     return IntStream.concat(
-            broken.stream(),
-            shards().filter(shard -> !broken.get(shard) && isLong(chains.get(shard), number)))
+            broken.stream(), shards().filter(shard -> !broken.get(shard) && isDue.test(shard)))
         .filter(shard -> !newBases.containsKey(shard) && head(shard).epoch() <= epoch)
         .mapToObj(shard -> new ToWorker.ShardHead(shard, Stamp.ORIGIN))
         .toList();
+  }
+
+  /**
+   * Nothing is collected from the oldest base on. So the shards that together are smaller than the
+   * largest follow once all others have later bases.
+   */
+  private IntPredicate holdsOthersBack() {
+    long largest = chains.stream().mapToLong(Chain::baseBytes).max().orElseThrow();
+    Predicate<Chain> isSmall =
+        chain -> (chain.baseBytes() + chain.deltaBytes()) * chains.size() < largest;
+    long since =
+        chains.stream().filter(isSmall.negate()).mapToLong(Chain::since).min().orElseThrow();
+    return shard -> chains.get(shard).since() < since;
   }
 
   private static boolean isLong(Chain chain, long number) {

@@ -113,9 +113,14 @@ public final class ViewFailures {
     }
     LOG.error("Setting {} aside, because it keeps failing: {}", relation.name(), report.reason());
     if (stream != null && stopped.put(id, stream) == null) {
+      String reason =
+          isShortage && relation instanceof Relation.SourceTable
+              ? "table \"%s\" cannot take its rows: %s; give the nodes more --memory, or shorten its longest rows and take a new snapshot"
+                  .formatted(relation.name(), report.reason())
+              : report.reason();
       return Optional.of(
           new CommitLogRecord.StopSource(
-              stream, new SourceFailure(SourceFailure.Kind.OTHER, report.reason())));
+              stream, new SourceFailure(SourceFailure.Kind.OTHER, reason)));
     }
     shortages.remove(id);
     boolean canHold =

@@ -6,15 +6,14 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.OwedSlot;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.upstream.SlotOptions;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ public final class SlotReleases {
   private final ClusterState state;
   private final Connectors connectors;
   private final Consumer<CommitLogRecord> log;
-  private final Map<RelationId, Tries> tries = new HashMap<>();
+  private final Map<Relation.Source, Tries> tries = new HashMap<>();
 
   private final class Tries {
     final long firstNanos = clock.nanos();
@@ -51,16 +50,19 @@ public final class SlotReleases {
   }
 
   public void step() {
-    tries.keySet().retainAll(state.owedSlots().stream().map(slot -> slot.source().id()).toList());
+    tries.keySet().retainAll(state.owedSlots().stream().map(OwedSlot::source).toList());
     for (OwedSlot slot : state.owedSlots()) {
       RelationId id = slot.source().id();
-      if (!state.history().latest().sources().containsKey(id)) {
-        step(slot, tries.computeIfAbsent(id, _ -> new Tries()));
+      CommittedEpoch latest = state.history().latest();
+      Relation.Source moved =
+          (Relation.Source) state.history().newestCatalog().find(id).orElse(null);
+      if (moved == null ? !latest.sources().containsKey(id) : slot.isReplacedIn(latest, moved)) {
+        step(slot, moved, tries.computeIfAbsent(slot.source(), _ -> new Tries()));
       }
     }
   }
 
-  private void step(OwedSlot slot, Tries own) {
+  private void step(OwedSlot slot, Relation.@Nullable Source moved, Tries own) {
     if (own.isOver || (own.last != null && !own.last.isDone())) {
       return;
     }
@@ -74,10 +76,10 @@ public final class SlotReleases {
       own.isOver = true;
     } else if (clock.nanos() - own.lastNanos >= BETWEEN_TRIES.toNanos()) {
       own.lastNanos = clock.nanos();
-      own.last = connectors.release(source, slot.server(), slot.lsn());
+      own.last = connectors.release(source, slot.server(), slot.lsn(), moved);
     }
     if (own.isOver) {
-      log.accept(new CommitLogRecord.SlotReleased(source.id()));
+      log.accept(new CommitLogRecord.SlotReleased(source));
     }
   }
 
@@ -88,9 +90,6 @@ public final class SlotReleases {
     return state.history().newestCatalog().sources().stream()
         .filter(other ->
             SlotOptions.areIn(other) && SlotOptions.of(other).isNamedLike(SlotOptions.of(dropped)))
-        .anyMatch(other ->
-            Stream.of("host", "port")
-                .allMatch(
-                    key -> Objects.equals(other.options().get(key), dropped.options().get(key))));
+        .anyMatch(other -> SlotOptions.haveSameAddress(other, dropped));
   }
 }

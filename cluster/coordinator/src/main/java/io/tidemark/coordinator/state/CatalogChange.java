@@ -18,7 +18,7 @@ import java.util.SortedMap;
  *     one
  * @param begunBuilds the request that has asked for each
  * @param restartedSources those that are no longer stopped, or no longer exist
- * @param owedSlots those of the sources that it drops
+ * @param owedSlots those of the sources that it drops or moves
  */
 public record CatalogChange(
     long fromVersion,

@@ -350,9 +350,8 @@ public final class ClusterState {
         cuts.retain(CutTaker.sourcesReadIn(history.newestCatalog()), history.latest().sources());
       }
       case CommitLogRecord.ArchivesKnown(var facts) -> archives = facts;
-      case CommitLogRecord.SlotReleased(RelationId source) ->
-          owedSlots =
-              owedSlots.stream().filter(slot -> !slot.source().id().equals(source)).toList();
+      case CommitLogRecord.SlotReleased(Relation.Source source) ->
+          owedSlots = owedSlots.stream().filter(slot -> !slot.source().equals(source)).toList();
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.coordinator.cuts.Cut;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.state.RelationStatus;
@@ -188,6 +189,6 @@ public sealed interface CommitLogRecord {
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}
 
-  /** Says that a dropped source's {@link OwedSlot} needs no further try. */
-  record SlotReleased(RelationId source) implements CommitLogRecord {}
+  /** Says that the {@link OwedSlot} of a source, as it was then, needs no further try. */
+  record SlotReleased(Relation.Source source) implements CommitLogRecord {}
 }

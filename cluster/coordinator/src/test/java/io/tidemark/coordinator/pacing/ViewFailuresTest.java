@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ViewFailuresTest {
@@ -75,8 +76,8 @@ class ViewFailuresTest {
     assertThat(failures.caution(catalog, queued, _ -> null, List.of(), 0).halted()).isEmpty();
   }
 
-  @Test
-  void aFollowedTableThatKeepsFailingIsHaltedByItsOwnIdUntilItsSourceResumes() {
+  /** Makes what fails a followed table, and returns its source. */
+  private RelationId followTable() {
     RelationId source = new RelationId(1001);
     catalog =
         new Catalog(
@@ -92,6 +93,24 @@ class ViewFailuresTest {
                     "public",
                     "t",
                     false)));
+    return source;
+  }
+
+  @Test
+  void aFollowedTableThatLacksMemoryIsNamedInItsSourcesStop() {
+    var _ = followTable();
+    CommitLogRecord stop =
+        Stream.generate(() -> fail(FULL))
+            .limit(100)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .orElseThrow();
+    assertThat(stop.toString()).contains("table \"t\"", FULL, "--memory");
+  }
+
+  @Test
+  void aFollowedTableThatKeepsFailingIsHaltedByItsOwnIdUntilItsSourceResumes() {
+    RelationId source = followTable();
     SourceFailure stop = new SourceFailure(SourceFailure.Kind.OTHER, "it is broken");
     Function<RelationId, SourceFailure> stops = id -> id.equals(source) ? stop : null;
 

@@ -25,7 +25,7 @@ final class PostgresDatabases implements SourceChecks.Databases {
 
   @Override
   public void release(Relation.Source source, String server) {
-    if (!PostgresSource.release(source, server, Long.MAX_VALUE)) {
+    if (!PostgresSource.release(source, server, Long.MAX_VALUE, /* moved= */ null)) {
       LOG.warn(
           "Replication slot {} of {} is not dropped yet", SlotOptions.of(source).slot(), source);
     }

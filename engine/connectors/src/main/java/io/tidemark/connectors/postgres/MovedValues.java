@@ -6,6 +6,7 @@ import io.tidemark.plan.progress.SlotState;
 import io.tidemark.plan.progress.SlotState.UpstreamCommit;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +114,13 @@ final class MovedValues implements FollowedTable.Lender {
                                 oid)
                             .getFirst(),
                         conditionOf(oid, key)));
-    boolean isExact = false;
+    // Nothing may throw before the copy's end: the connection's next query would wait for ever.
+    List<byte[]> found = new ArrayList<>();
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
+      found.add(line);
+    }
+    boolean isExact = false;
+    for (byte[] line : found) {
       Wire.requireWhole(line[line.length - 1] == '\n', table.table);
       bytes += line.length;
       isExact = line[0] == 't';

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
@@ -106,19 +107,24 @@ public final class PostgresSource {
   public Relation.SourceTable describe(Relation.SourceTable table) {
     try (Connection connection = connect()) {
       UpstreamCatalog catalog = new UpstreamCatalog(connection, publication);
-      return catalog.table(catalog.oidOf(table), table).describe(table);
+      UpstreamTable upstream = catalog.table(catalog.oidOf(table), table);
+      catalog.requireSteadyKey(upstream);
+      return upstream.describe(table);
     } catch (SQLException e) {
       throw failure(e);
     }
   }
 
   /**
-   * Drops the slot of a source that is gone. Returns false if that is worth another try.
+   * Drops the slot of a source that is gone, or has left its address. Returns false if that is
+   * worth another try.
    *
    * @param server a slot with a given name is somebody else's on any other
    * @param lsn and so it is if it is further than this
+   * @param moved the source at its present address, if it still exists
    */
-  public static boolean release(Relation.Source source, String server, long lsn) {
+  public static boolean release(
+      Relation.Source source, String server, long lsn, Relation.@Nullable Source moved) {
     if (SlotOptions.of(source).owner() == null
         || SecretOptions.missingFrom(source.options()).isPresent()) {
       return true;
@@ -126,6 +132,9 @@ public final class PostgresSource {
     PostgresSource upstream = new PostgresSource(source);
     try (Connection connection = upstream.connect()) {
       Slot slot = new Slot(connection, upstream.slot);
+      if (moved != null && (new PostgresSource(moved).isAt(connection) || slot.isPast(lsn))) {
+        return true;
+      }
       var _ = slot.ofCopies().take(Long.MAX_VALUE);
       boolean isOurs =
           upstream.slot.givenSlot() == null
@@ -140,9 +149,17 @@ public final class PostgresSource {
     }
   }
 
-  /** Does the same on a thread of its own. */
-  public static Future<Boolean> beginRelease(Relation.Source source, String server, long lsn) {
-    return new Crew("postgres-release").start(() -> release(source, server, lsn));
+  /** Returns whether a connection leads to its own server, and not just to a copy of that. */
+  private boolean isAt(Connection other) throws SQLException {
+    try (Connection own = connect()) {
+      return UpstreamServer.startedMicros(own) == UpstreamServer.startedMicros(other);
+    }
+  }
+
+  /** Does {@link #release} on a thread of its own. */
+  public static Future<Boolean> beginRelease(
+      Relation.Source source, String server, long lsn, Relation.@Nullable Source moved) {
+    return new Crew("postgres-release").start(() -> release(source, server, lsn, moved));
   }
 
   boolean isSpare(Relation.SourceTable table, int column) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.progress.SlotOrders;
@@ -158,11 +160,14 @@ final class SlotSession {
       TableCopy copy = new TableCopy(source, crew, handoff, snapshot, lead);
       List<TableCopy.Prepared> all = new ArrayList<>();
       for (Relation.SourceTable table : copiedIn(old)) {
+        CopiedTable last = requireNonNull(old.tables().get(table.id()));
         all.add(
             copy.prepare(
                 table,
-                copy.catalog().oidOf(table),
-                old.tables().get(table.id()),
+                server.identity().equals(old.server())
+                    ? copy.catalog().oidOf(table, last.marks())
+                    : copy.catalog().oidOf(table),
+                last,
                 column -> source.isSpare(table, column)));
       }
       handoff.addChanges(new Handoff.Chunk(List.of(), 0, old.withIsTorn(!all.isEmpty())));

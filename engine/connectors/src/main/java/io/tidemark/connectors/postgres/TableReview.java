@@ -84,7 +84,9 @@ final class TableReview {
             && (values.size() > MOST_VALUES
                 || !Set.copyOf(parts.labels().subList(0, before.labelCount())).containsAll(values));
     values.clear();
-    if (usesNewLabel || upstream.mayHaveHidden(before, now)) {
+    if (usesNewLabel
+        || upstream.mayHaveHidden(before, now)
+        || upstream.hasRegainedColumn(before, table)) {
       return CopiedTable.inDoubt(now);
     }
     if (hasNewLabels && now.labels() != seenLabels) {

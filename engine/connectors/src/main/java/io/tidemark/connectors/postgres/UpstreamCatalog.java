@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -101,6 +102,24 @@ record UpstreamCatalog(Connection connection, String publication) {
       WHERE i.indrelid = ?::oid AND i.indisprimary\
       """;
 
+  /** The kind of the relation that has a name, unless that is a given table or a view over it. */
+  private static final String NAMESAKE =
+      """
+      WITH RECURSIVE named AS (
+        SELECT c.oid, c.relkind FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE n.nspname::text = ? AND c.relname::text = ? AND c.relkind IN ('r', 'p', 'f', 'v', 'm')),
+      under(oid) AS (
+        SELECT oid FROM named
+        UNION
+        SELECT d.refobjid FROM under JOIN pg_rewrite r ON r.ev_class = under.oid AND r.ev_type = '1'
+          JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
+            AND d.refclassid = 'pg_class'::regclass)
+      SELECT relkind = 'r' FROM named WHERE NOT EXISTS (SELECT FROM under WHERE oid = ?::oid)\
+      """;
+
+  /** A relation that has taken a table's name, and has other rows. */
+  record Namesake(boolean isOrdinaryTable) {}
+
   /** How a query compares a column of a key with a value. */
   record Equality(String column, String operator, String type) {
     String with(String value) {
@@ -127,6 +146,47 @@ record UpstreamCatalog(Connection connection, String publication) {
         """,
         table.upstreamSchema(),
         table.upstreamName());
+  }
+
+  Optional<Namesake> namesakeOf(Relation.SourceTable table, long oid) throws SQLException {
+    return Queries.all(
+            connection,
+            NAMESAKE,
+            row -> new Namesake(row.getBoolean(1)),
+            table.upstreamSchema(),
+            table.upstreamName(),
+            oid)
+        .stream()
+        .findAny();
+  }
+
+  /** Returns the oid that a table's last copy had, unless that is gone or has a namesake. */
+  long oidOf(Relation.SourceTable table, TableMarks last) throws SQLException {
+    UpstreamTable known = tables(List.of(last.oid())).get(last.oid());
+    return known != null && known.key() == last.key() && namesakeOf(table, last.oid()).isEmpty()
+        ? last.oid()
+        : oidOf(table);
+  }
+
+  /** Throws if a table's key has a type like regclass, whose text changes without its row. */
+  void requireSteadyKey(UpstreamTable table) throws SQLException {
+    List<String> unsteady =
+        Queries.all(
+            connection,
+            """
+            SELECT a.attname FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+              JOIN pg_type e ON e.oid IN (t.oid, t.typelem)
+            WHERE a.attrelid = ?::oid AND a.attnum = ANY (?::int[])
+              AND e.typoutput::oid < 16384 AND e.typoutput::text LIKE 'reg%'\
+            """,
+            row -> row.getString(1),
+            table.oid(),
+            arrayOf(table.keyNumbers()));
+    if (!unsteady.isEmpty()) {
+      throw table.problem(
+          "has the column \"%s\" in its key, which names objects, and the stream does not show when those are renamed; give it the type oid or text"
+              .formatted(unsteady.getFirst()));
+    }
   }
 
   List<Equality> equalitiesOf(long oid) throws SQLException {

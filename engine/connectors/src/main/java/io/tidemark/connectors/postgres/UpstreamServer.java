@@ -48,6 +48,11 @@ record UpstreamServer(
     return Queries.number(connection, "SELECT pg_current_wal_flush_lsn() - '0/0'");
   }
 
+  static long startedMicros(Connection connection) throws SQLException {
+    return Queries.number(
+        connection, "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint");
+  }
+
   void requireUsable() {
     if (version < OLDEST_VERSION) {
       throw Queries.refusal("a source needs PostgreSQL 15 or later");

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +64,16 @@ record UpstreamTable(
    */
   void requireNoNamesake(Relation.SourceTable ours, UpstreamCatalog catalog) throws SQLException {
     if (!plainName.equals(new QualifiedName(ours.upstreamSchema(), ours.upstreamName()))) {
-      long namesake = catalog.oidOf(ours);
-      if (namesake != 0 && namesake != oid) {
+      Optional<UpstreamCatalog.Namesake> namesake = catalog.namesakeOf(ours, oid);
+      if (namesake.isPresent()) {
         throw problem(
-            "was %s.%s, and another has that name now"
-                .formatted(ours.upstreamSchema(), ours.upstreamName()));
+            "was %s.%s, and another has that name now%s"
+                .formatted(
+                    ours.upstreamSchema(),
+                    ours.upstreamName(),
+                    namesake.get().isOrdinaryTable()
+                        ? ""
+                        : ", which is no ordinary table; " + wayToAnotherTable(ours)));
       }
     }
   }
@@ -81,10 +87,7 @@ record UpstreamTable(
   TableMarks marksFor(Relation.SourceTable ours, IntPredicate mayBeGone, UpstreamCatalog catalog)
       throws SQLException {
     requireNoNamesake(ours, catalog);
-    List<Optional<Attribute>> matches =
-        ours.columns().stream()
-            .map(column -> find(each -> each.column.name().equals(column.name())))
-            .toList();
+    List<Optional<Attribute>> matches = ours.columns().stream().map(this::named).toList();
     requireFollowable(matches.stream().flatMap(Optional::stream).toList());
     for (int i = 0; i < matches.size(); i++) {
       Column column = ours.columns().get(i);
@@ -140,6 +143,10 @@ record UpstreamTable(
             "has had its column \"%s\" dropped or renamed; give it that name again, or a new snapshot fills it with NULL, provided that no materialized view or sink reads it"
                 .formatted(column));
       }
+      if (now != null && now.column.type().isPadded() && !ours.columns().get(i).type().isPadded()) {
+        // Release 0.6.0 has taken snapshots of such a column into text, with its padding.
+        requireFit(now, ours.columns().get(i), ours);
+      }
       if (now != null && now.type != before.types().get(i)) {
         requireFit(now, ours.columns().get(i), ours);
         throw problem("has had the type of its column \"%s\" altered".formatted(column));
@@ -182,6 +189,12 @@ record UpstreamTable(
     // As by ALTER COLUMN ... TYPE ... USING. A new default and a TRUNCATE can look the same.
     boolean mayHaveBeenConverted = isAltered && mayBeRewrittenSince(before);
     return mayHaveBeenConverted || mayHaveBeenUnlogged || mayHaveBeenPartition || mayHaveLentName;
+  }
+
+  /** Returns whether it has a column again that its last copy has filled with NULL. */
+  boolean hasRegainedColumn(TableMarks before, Relation.SourceTable ours) {
+    return IntStream.range(0, ours.columns().size())
+        .anyMatch(i -> before.numbers().get(i) == 0 && named(ours.columns().get(i)).isPresent());
   }
 
   /** TRUNCATE, VACUUM FULL and CLUSTER replace the file too, but keep the table of large values. */
@@ -234,11 +247,15 @@ record UpstreamTable(
     }
   }
 
+  private Optional<Attribute> named(Column column) {
+    return find(each -> each.column.name().equals(column.name()));
+  }
+
   private Optional<Attribute> find(Predicate<Attribute> wanted) {
     return attributes.stream().filter(wanted).findAny();
   }
 
-  private SqlException problem(String what) {
+  SqlException problem(String what) {
     return Queries.refusal("PostgreSQL's table " + name + " " + what);
   }
 }

@@ -57,8 +57,15 @@ final class UpstreamTypes {
 
   /** Returns whether each value of a type fits a column. */
   static boolean fits(SqlType theirs, SqlType ours) {
-    if (ours.equals(theirs) || ours.equals(SqlType.TEXT) || Widenings.holds(ours, theirs)) {
+    if (ours.equals(theirs) || Widenings.holds(ours, theirs)) {
       return true;
+    }
+    if (ours.equals(SqlType.TEXT)) {
+      // Others come padded or respelled, so that lookups and joins by their text would miss them.
+      return INTEGERS.containsKey(theirs)
+          || theirs.equals(SqlType.UUID)
+          || theirs.equals(SqlType.JSON)
+          || theirs.equals(SqlType.JSONB);
     }
     SqlType number = INTEGERS.getOrDefault(theirs, theirs);
     return number.kind() == SqlType.Kind.NUMERIC

@@ -163,8 +163,9 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   }
 
   @Override
-  public Future<Boolean> release(Relation.Source source, String server, long lsn) {
-    return PostgresSource.beginRelease(source, server, lsn);
+  public Future<Boolean> release(
+      Relation.Source source, String server, long lsn, Relation.@Nullable Source moved) {
+    return PostgresSource.beginRelease(source, server, lsn, moved);
   }
 
   @Override

@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,11 @@ public record SlotOptions(@Nullable String owner, @Nullable String givenSlot, in
 
   public boolean isNamedLike(SlotOptions other) {
     return givenSlot != null && givenSlot.equals(other.givenSlot);
+  }
+
+  public static boolean haveSameAddress(Relation.Source one, Relation.Source other) {
+    return Stream.of("host", "port")
+        .allMatch(key -> Objects.equals(one.options().get(key), other.options().get(key)));
   }
 
   public static Relation.Source owned(Relation.Source source, String owner) {

@@ -247,7 +247,6 @@ class PostgresFaultsTest {
     rig.upstream(
         "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 50000)");
     rig.follow("t");
-    String slot = rig.slots().getFirst();
     try (PostgresServer second = PostgresServer.start(PostgresRig.SETTINGS);
         PostgresRig other = new PostgresRig(second, cluster)) {
       other.upstream(
@@ -258,8 +257,23 @@ class PostgresFaultsTest {
       rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')");
       other.upstream("INSERT INTO t VALUES (2)");
       other.assertSame("TABLE t");
+      eventually().until(() -> rig.slots().isEmpty());
     }
-    rig.upstream("SELECT pg_drop_replication_slot('%s')".formatted(slot));
+  }
+
+  @Test
+  void aSlotOutlastsAnotherNameOfItsServer() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY)");
+    rig.follow("t");
+    rig.run("ALTER SOURCE shop PAUSE", "ALTER SOURCE shop SET (host = 'localhost')");
+    rig.upstream("SELECT pg_sleep(3); INSERT INTO t VALUES (1)");
+    rig.run("ALTER SOURCE shop RESUME");
+    rig.assertSame("TABLE t");
+
+    rig.run("ALTER SOURCE shop RESUME WITH (snapshot = 'again')", "ALTER SOURCE shop PAUSE");
+    rig.upstream("SELECT pg_sleep(4); INSERT INTO t VALUES (2)");
+    rig.run("ALTER SOURCE shop RESUME");
+    rig.assertSame("TABLE t");
   }
 
   @Test
@@ -278,13 +292,15 @@ class PostgresFaultsTest {
       rig.run(again);
       other.catchUp();
 
-      // The slot that it has left on the first server is no longer its own either.
+      // A slot of that name on the server that it has left is no longer its own either.
+      eventually().until(() -> rig.slots().isEmpty());
+      rig.upstream(create);
       rig.run("ALTER SOURCE shop SET (port = '%d')".formatted(server.port()));
       rig.awaitStop();
       assertThatThrownBy(() -> rig.run(again)).hasMessageContaining("already exists");
       rig.run("DROP SOURCE shop");
       rig.upstream("SELECT pg_sleep(4)", drop);
-      other.upstream(drop);
+      eventually().until(() -> other.slots().isEmpty());
     }
   }
 

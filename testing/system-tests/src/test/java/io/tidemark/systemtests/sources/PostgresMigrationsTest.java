@@ -125,6 +125,51 @@ class PostgresMigrationsTest extends PostgresFixture {
   }
 
   @Test
+  void aRenamedTableIsFollowedAndCopiedUnlessItsNameLeadsToOtherRows() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    rig.follow("t");
+    rig.upstream(
+        "ALTER TABLE t RENAME TO u; CREATE VIEW v AS TABLE u; CREATE VIEW t AS TABLE v; UPDATE t SET id = 2");
+    rig.assertSame("TABLE t");
+    rig.run(AGAIN);
+    rig.upstream("UPDATE t SET id = 3");
+    rig.assertSame("TABLE t");
+
+    rig.upstream("CREATE TABLE w AS SELECT 4 AS id; CREATE OR REPLACE VIEW v AS TABLE w");
+    assertThat(rig.awaitStop()).contains("no ordinary table; change it back");
+    rig.upstream("DROP VIEW t; UPDATE u SET id = 5");
+    rig.run(AGAIN);
+    assertThat(rig.rows("TABLE t")).containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"char(5)", "boolean", "numeric(4, 2)"})
+  void textDoesNotTakeValuesThatComeRespelled(String type) throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, '1')");
+    rig.follow("t");
+    rig.upstream("ALTER TABLE t ALTER v TYPE %s USING v::%<s".formatted(type));
+    assertThat(rig.awaitStop()).contains("does not fit text; change it back");
+    assertThatThrownBy(() -> rig.run(AGAIN)).hasMessageContaining("does not fit text");
+
+    rig.upstream("ALTER TABLE t ALTER v TYPE text");
+    rig.run(AGAIN);
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aColumnThatHasItsNameAgainGetsItsValuesAgain() throws SQLException {
+    rig.upstream("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)");
+    rig.follow("t");
+    rig.upstream("ALTER TABLE t RENAME n TO m");
+    rig.awaitStop();
+    rig.run(AGAIN);
+    rig.upstream("ALTER TABLE t RENAME m TO n; INSERT INTO t VALUES (2, 6)");
+    rig.assertSame("TABLE t");
+    rig.upstream("UPDATE t SET n = n + 1");
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
   void aColumnThatIsRenamedWhileItsTableIsCreatedFailsThat() throws Exception {
     rig.upstream(
         "CREATE TABLE t (id int PRIMARY KEY, qty int); INSERT INTO t VALUES (1, 5); ALTER PUBLICATION \"For us\" ADD TABLE t");

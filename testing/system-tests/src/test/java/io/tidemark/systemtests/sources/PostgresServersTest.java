@@ -24,6 +24,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers with settings, types and values beyond the usual. */
 @SharedCluster
@@ -59,6 +61,37 @@ class PostgresServersTest extends PostgresFixture {
     rig.assertSame("TABLE t");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'{{a},{b}}'", "ARRAY[repeat('a', 100000000)]"})
+  void aFetchedValueThatDoesNotFitStopsTheSource(String misfit) throws SQLException {
+    rig.upstream(
+        "CREATE TABLE t (id int PRIMARY KEY, notes text[])",
+        "INSERT INTO t VALUES (1, ARRAY[%s])".formatted(PostgresRig.LARGE));
+    rig.follow("t");
+    rig.upstream("UPDATE t SET id = 2; UPDATE t SET notes = " + misfit);
+    assertThat(rig.awaitStop()).contains("table \"t\"", "it there first");
+
+    rig.upstream("UPDATE t SET notes = '{a}'");
+    rig.run(AGAIN);
+    rig.assertSame("TABLE t");
+  }
+
+  @Test
+  void aKeyThatNamesObjectsIsRefused() throws SQLException {
+    rig.upstream(
+        "CREATE DOMAIN role AS regrole; CREATE TABLE a (k regclass PRIMARY KEY); CREATE TABLE b (k role PRIMARY KEY); CREATE TABLE c (k regtype[] PRIMARY KEY)",
+        "INSERT INTO a VALUES ('a')");
+    for (String table : List.of("a", "b", "c")) {
+      assertThatThrownBy(() -> rig.follow(table)).hasMessageContaining("the type oid or text");
+    }
+    rig.upstream(
+        "ALTER TABLE a ALTER k TYPE oid; ALTER TABLE b ALTER k TYPE text; INSERT INTO b VALUES ('reader')");
+    rig.run(
+        "CREATE TABLE a FROM SOURCE shop (REFERENCE a)",
+        "CREATE TABLE b FROM SOURCE shop (REFERENCE b)");
+    rig.assertSame("TABLE a", "TABLE b");
+  }
+
   @Test
   void aVeryLongRowStopsTheSourceOnlyIfItsTableIsFollowed() throws SQLException {
     String insert = "INSERT INTO %s VALUES (1, repeat('x', 100000000))";
@@ -79,7 +112,8 @@ class PostgresServersTest extends PostgresFixture {
   }
 
   @Test
-  void manyLongRowsAreSpreadOverEpochs(@TempDir Path dir) throws SQLException {
+  void manyLongRowsAreSpreadOverEpochsUpToWhatTheHeapHasRoomFor(@TempDir Path dir)
+      throws SQLException {
     try (LocalCluster node = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1));
         PostgresRig small = new PostgresRig(server, node)) {
       small.upstream("CREATE TABLE t (id int PRIMARY KEY, body text)");
@@ -87,6 +121,12 @@ class PostgresServersTest extends PostgresFixture {
       small.upstream(
           "INSERT INTO t SELECT i, repeat(md5(i::text), 220000) FROM generate_series(1, 31) i");
       small.assertSame("SELECT count(*) FROM t", "SELECT md5(body) FROM t WHERE id = 31");
+
+      small.upstream("INSERT INTO t VALUES (0, repeat('x', 16000000))");
+      assertThat(small.awaitStop()).contains("table \"t\" with over 12 MiB; shorten it");
+      small.upstream("DELETE FROM t WHERE id > 0; UPDATE t SET body = left(body, 12 << 20)");
+      small.run(AGAIN);
+      small.assertSame("SELECT id, md5(body) FROM t");
     }
   }
 
