@@ -8,4 +8,6 @@ Known from [the design](../parquet-files.md), and ranked as a bug by a model tha
 
 **Tests.** `RewrittenFilesTest#aCompactionIsRefusedWhileItsInputsAreStillThere` and `#filesThatOnlyOverlapAreReadAndACompactionOfAFewAmongThemIsNot`.
 
+Outputs in several parts before a large first view are found by one end that they share with an input: `#aCompactionOfAnyShapeIsRefusedUntilAllOfOneSideIsSkipped`.
+
 **Left.** The cases at the end of that page. They still mark the views once an input goes.

@@ -8,6 +8,7 @@ import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.coordinator.builds.Coverage.Count;
 import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.OutdatedRows;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
@@ -355,11 +356,8 @@ public final class BackfillStarts {
                 ? History.originsOf(catalog.get(source), log)
                 : progress.offsets());
     List<Integer> gone = history(source).partitionsLacking(needed);
-    if (!gone.isEmpty()
-        && !Arrays.equals(known.past(progress.origins()), known.past(progress.offsets()))) {
-      outdatedRows =
-          "source %s still has the rows that it read for its earlier views, and records that may have changed them since are gone from partitions %s; drop the source and create it again, and then create the view WITH (history = 'available')"
-              .formatted(name(source), gone);
+    if (outdatedRows == null) {
+      outdatedRows = OutdatedRows.refusal((Relation.Source) catalog.get(source), progress, gone);
     }
     long[] start = withinHistory(view, source, needed);
     List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);

@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.ddl.RecountedColumns;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -109,8 +110,22 @@ final class BuildSources {
         && sources.keySet().containsAll(addedSources(catalog, build));
   }
 
+  /**
+   * Views that a widened column replaces need only the files that they had. The others may be
+   * refused until the column is wider.
+   */
   private Stream<SourceMonitor.Listing> listingsOf(Catalog catalog, Build build) {
-    return directSources(catalog, build).stream()
+    return build.views(catalog).stream()
+        .flatMap(view ->
+            sourcesOf(catalog, view).stream()
+                .filter(source ->
+                    new RecountedColumns(build).of(source).isEmpty()
+                        || build
+                            .predecessorOf(view.id())
+                            .filter(old ->
+                                catalog.get(old) instanceof Relation.View before
+                                    && before.reads().contains(source))
+                            .isEmpty()))
         .flatMap(source -> Stream.ofNullable(watch.listing(source)));
   }
 

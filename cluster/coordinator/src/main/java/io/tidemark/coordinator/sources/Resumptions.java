@@ -8,6 +8,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.SourceFailure;
@@ -229,6 +230,12 @@ public final class Resumptions {
     }
     long[] offsets = source.gaps().past(progress.offsets());
     List<Integer> gone = History.of(found).partitionsLacking(offsets);
+    String outdated = OutdatedRows.refusal(source, progress, gone);
+    if (outdated != null
+        && Upserts.feed(source)
+        && !state.history().newestCatalog().hasPublishedReader(source.id())) {
+      return new Refuse(outdated);
+    }
     SourceFailure stopped = state.failureOf(source.id());
     // No gap lets a source pass a bad event.
     if (resume.skipsGaps() && (stopped == null || stopped.event() == null || !gone.isEmpty())) {

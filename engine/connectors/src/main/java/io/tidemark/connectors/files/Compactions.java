@@ -1,36 +1,28 @@
 package io.tidemark.connectors.files;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import io.tidemark.connectors.parquet.ValueRanges;
 import io.tidemark.runtime.ObjectStore;
-import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.Column;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the new files that have just rows of others which are still there, as the output of a
- * compaction has until its first delete. Footers clear a file with a new id or time. Of the rest, a
- * sample of the rows is looked for. See journal/compacted-files.md. One thread uses it at a time.
+ * compaction has until its first delete. Footers clear a file with a new id or time, and a {@link
+ * RowSearch} judges the rest. See journal/compacted-files.md. One thread uses it at a time.
  */
 final class Compactions {
-  private static final int SAMPLE_ROWS = 1 << 14;
-  private static final int WITNESSES = 8;
-
-  /** Files without a witness are read only if they have no more than so many times its rows. */
-  private static final int BLIND_SHARE = 8;
+  private static final int WITNESSES = 32;
 
   /** They bound what one look compares and reads. */
   private static final int MOST_COMPARED = 1000;
@@ -39,60 +31,126 @@ final class Compactions {
   private static final int MOST_SUSPECTS = 16;
   private static final int MOST_WITNESSED = 256;
   private static final int MOST_ENDS = 12;
+  private static final int MOST_SPARE_FIELDS = 16;
 
   private final RowPrints prints;
+  private final Map<ObjectStore.Version, List<Column>> spareFields = newCache();
 
-  /** The hashes of a few rows of each file that has been a candidate. */
-  private final Map<ObjectStore.Version, long[]> witnesses = new HashMap<>();
+  /** The hashes of a few rows of each file, by the source's columns and these further ones. */
+  private final Map<ObjectStore.Version, long[]> witnesses = newCache();
 
-  /** For each new file that has been judged, the name of one that it repeats. */
-  private final Map<ObjectStore.Version, Optional<String>> verdicts = new HashMap<>();
+  private List<Column> witnessedFields = List.of();
+
+  /** For each new file that has been judged, those that it repeats. */
+  private final Map<ObjectStore.Version, List<ObjectStore.Version>> verdicts = new HashMap<>();
 
   Compactions(RowPrints prints) {
     this.prints = prints;
   }
 
+  private static <V> Map<ObjectStore.Version, V> newCache() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumSize(4 * MOST_WITNESSED)
+        .<ObjectStore.Version, V>build()
+        .asMap();
+  }
+
   /**
-   * Returns, for those of some new files that repeat others, the name of one of these.
+   * Returns, for those of some new files that repeat others, which these are.
    *
    * @param isCounted whether views have the listed files' rows. New files are then read through
    *     anyway, while a first view must not wait long for that.
    */
-  Map<ObjectStore.Version, String> among(
+  Map<ObjectStore.Version, List<ObjectStore.Version>> among(
       List<FoundFile> fresh, List<FoundFile> listed, boolean isCounted, BooleanSupplier isOver) {
-    verdicts.keySet().retainAll(fresh.stream().map(FoundFile::object).collect(Collectors.toSet()));
-    if (!isCounted && !verdicts.isEmpty()) {
-      Set<String> names = listed.stream().map(FoundFile::name).collect(Collectors.toSet());
-      verdicts.values().removeIf(origin -> origin.isPresent() && !names.contains(origin.get()));
+    verdicts.keySet().retainAll(objectsOf(fresh));
+    if (fresh.isEmpty()) {
+      return Map.of();
     }
+    List<FoundFile> all = Stream.concat(listed.stream(), fresh.stream()).toList();
+    if (!verdicts.isEmpty()) {
+      Set<ObjectStore.Version> present = objectsOf(all);
+      verdicts.values().removeIf(origins -> !present.containsAll(origins));
+    }
+    var repeats = Maps.filterValues(verdicts, origins -> !origins.isEmpty());
+    Set<FoundFile> unlisted = new HashSet<>(fresh);
+    if (fresh.size() <= MOST_COMPARED
+        && (isCounted || FoundFile.rowsIn(fresh) <= MOST_UNCOUNTED_ROWS)) {
+      judge(fresh, all, unlisted, isOver);
+      return Map.copyOf(repeats);
+    }
+    List<FoundFile> bySize =
+        all.stream().sorted(Comparator.comparingLong(FoundFile::rows)).toList();
+    judge(withEndsOfSmaller(unlisted, bySize), all, unlisted, isOver);
+    judge(withAnEndOfAnother(unlisted, bySize), all, unlisted, isOver);
+    if (!repeats.isEmpty()) {
+      // A compaction is under way here, so the others are worth their cost too.
+      judge(
+          bySize.reversed().stream().filter(unlisted::contains).limit(MOST_COMPARED).toList(),
+          all,
+          unlisted,
+          isOver);
+    }
+    return Map.copyOf(repeats);
+  }
+
+  private void judge(
+      List<FoundFile> files, List<FoundFile> all, Set<FoundFile> unlisted, BooleanSupplier isOver) {
     List<FoundFile> suspects =
-        fresh.size() <= MOST_COMPARED && (isCounted || rowsIn(fresh) <= MOST_UNCOUNTED_ROWS)
-            ? fresh
-            : withEndsOfSmaller(fresh, listed);
-    for (FoundFile file : suspects) {
-      if (!verdicts.containsKey(file.object()) && !isOver.getAsBoolean()) {
-        List<FoundFile> candidates =
-            Stream.concat(listed.stream(), fresh.stream().filter(each -> each.rows() < file.rows()))
-                .filter(file::mayShareRowWith)
-                .toList();
-        verdicts.put(
-            file.object(),
-            mayLieIn(file, candidates) ? originOf(file, candidates) : Optional.empty());
-      }
+        files.stream()
+            .filter(file -> !verdicts.containsKey(file.object()) && mayLieIn(file, all))
+            .toList();
+    if (suspects.isEmpty()) {
+      return;
     }
-    Map<ObjectStore.Version, String> repeats = new HashMap<>();
-    verdicts.forEach((file, origin) -> origin.ifPresent(name -> repeats.put(file, name)));
-    return repeats;
+    Set<String> folders = suspects.stream().map(Compactions::folderOf).collect(Collectors.toSet());
+    List<FoundFile> others =
+        all.reversed().stream()
+            .filter(each -> suspects.stream().anyMatch(each::isRivalOf))
+            .sorted(Comparator.comparing(each -> !folders.contains(folderOf(each))))
+            .toList();
+    List<FoundFile> nearest = others.stream().limit(MOST_WITNESSED).toList();
+    RowPrints wide = printsOf(Stream.concat(suspects.stream(), nearest.stream()).toList());
+    RowSearch search = new RowSearch(wide, file -> !unlisted.contains(file), isOver);
+    search.run(
+        suspects,
+        others,
+        Maps.toMap(
+            nearest,
+            file -> witnesses.computeIfAbsent(file.object(), _ -> wide.someOf(file, WITNESSES))));
+    for (FoundFile file : suspects) {
+      verdicts.put(
+          file.object(),
+          search.originsOf(file).stream()
+              .map(FoundFile::object)
+              .sorted(Comparator.comparing(ObjectStore.Version::name))
+              .toList());
+    }
+  }
+
+  /** Rows may differ only in a field that the source does not declare, such as their id. */
+  private RowPrints printsOf(List<FoundFile> files) {
+    List<Column> common = new ArrayList<>(spareFieldsOf(files.getFirst()));
+    for (int i = 1; i < files.size() && !common.isEmpty(); i++) {
+      common.retainAll(spareFieldsOf(files.get(i)));
+    }
+    List<Column> fields = common.stream().limit(MOST_SPARE_FIELDS).toList();
+    if (!fields.equals(witnessedFields)) {
+      witnesses.clear();
+      witnessedFields = fields;
+    }
+    return prints.with(fields);
+  }
+
+  private List<Column> spareFieldsOf(FoundFile file) {
+    return spareFields.computeIfAbsent(file.object(), _ -> prints.spareFieldsOf(file));
   }
 
   /** Returns the largest files whose ranges all end just where those of smaller files do. */
-  private static List<FoundFile> withEndsOfSmaller(List<FoundFile> fresh, List<FoundFile> listed) {
-    List<FoundFile> bySize =
-        Stream.concat(listed.stream(), fresh.stream())
-            .sorted(Comparator.comparingLong(FoundFile::rows))
-            .toList();
+  private static List<FoundFile> withEndsOfSmaller(Set<FoundFile> fresh, List<FoundFile> bySize) {
     Set<FoundFile> suspects = new HashSet<>(fresh);
-    suspects.removeIf(file -> !file.ranges().spans(file.rows() / 2));
+    suspects.removeIf(file -> idEndsOf(file).isEmpty());
     // One end at a time, since there may be millions.
     for (int place = 0; !suspects.isEmpty() && place < MOST_ENDS; place++) {
       Map<ValueRanges.End, Long> smallest = new HashMap<>();
@@ -107,83 +165,53 @@ final class Compactions {
     return bySize.reversed().stream().filter(suspects::contains).limit(MOST_SUSPECTS).toList();
   }
 
-  private static boolean mayLieIn(FoundFile file, List<FoundFile> others) {
+  /**
+   * Returns the smallest files whose first id or time begins or ends just where another file's
+   * does. However a compaction deals its rows, one input and one output have the least.
+   */
+  private static List<FoundFile> withAnEndOfAnother(Set<FoundFile> fresh, List<FoundFile> bySize) {
+    Set<FoundFile> sharing = new HashSet<>();
+    for (int place = 0; place < 2; place++) {
+      Map<ValueRanges.End, FoundFile> first = new HashMap<>();
+      for (FoundFile file : bySize) {
+        List<ValueRanges.End> ends = idEndsOf(file);
+        FoundFile other = ends.isEmpty() ? null : first.putIfAbsent(ends.get(place), file);
+        if (other != null) {
+          sharing.addAll(List.of(file, other));
+        }
+      }
+    }
+    List<FoundFile> suspects = new ArrayList<>();
+    bySize.stream()
+        .filter(file -> sharing.contains(file) && fresh.contains(file))
+        .limit(MOST_WITNESSED)
+        .filter(file -> mayLieIn(file, bySize))
+        .limit(MOST_SUSPECTS)
+        .forEachOrdered(file -> {
+          if (FoundFile.rowsIn(suspects) < MOST_UNCOUNTED_ROWS) {
+            suspects.add(file);
+          }
+        });
+    return suspects;
+  }
+
+  private static List<ValueRanges.End> idEndsOf(FoundFile file) {
+    return file.ranges().endsSpanning(file.rows() / 2);
+  }
+
+  private static boolean mayLieIn(FoundFile file, List<FoundFile> all) {
+    List<FoundFile> others = file.rivalsAmong(all);
     return file.hasRows()
-        && rowsIn(others) >= file.rows()
+        && FoundFile.rowsIn(others) >= file.rows()
         && file.ranges().ends().stream()
             .allMatch(end -> others.stream().anyMatch(other -> other.ranges().reaches(end)));
   }
 
-  /**
-   * Equal rows are ordinary in a narrow table. So it takes a file for a repeat only if the others
-   * have each row of its sample, and most of them just as often.
-   */
-  private Optional<String> originOf(FoundFile file, List<FoundFile> candidates) {
-    boolean readsAll = rowsIn(candidates) <= BLIND_SHARE * file.rows();
-    List<FoundFile> origins = new ArrayList<>(readsAll ? candidates : nearest(file, candidates));
-    Set<Long> known = new HashSet<>();
-    if (!readsAll) {
-      origins.forEach(each -> LongStream.of(witnessesOf(each)).forEach(known::add));
-    }
-    long every = Math.ceilDiv(file.rows(), SAMPLE_ROWS);
-    Set<Long> met = new HashSet<>();
-    Multiset<Long> sample = HashMultiset.create();
-    LongStream.of(
-            orNone(() ->
-                prints.allOf(
-                    file,
-                    hash -> {
-                      if (known.contains(hash)) {
-                        met.add(hash);
-                      }
-                      return hash % every == 0;
-                    })))
-        .forEach(sample::add);
-    if (!readsAll) {
-      origins.removeIf(each -> LongStream.of(witnessesOf(each)).noneMatch(met::contains));
-    }
-    Multiset<Long> found = HashMultiset.create();
-    Optional<String> first = Optional.empty();
-    for (FoundFile origin : origins) {
-      long[] shared =
-          orNone(() -> prints.allOf(origin, hash -> hash % every == 0 && sample.contains(hash)));
-      LongStream.of(shared).forEach(found::add);
-      first = first.or(() -> Optional.of(origin.name()).filter(_ -> shared.length > 0));
-      if (2 * Multisets.difference(found, sample).elementSet().size()
-          > sample.elementSet().size()) {
-        return Optional.empty();
-      }
-    }
-    return first.filter(_ -> Multisets.containsOccurrences(found, sample));
+  private static String folderOf(FoundFile file) {
+    return file.name().substring(0, file.name().lastIndexOf('/') + 1);
   }
 
-  /** Returns those of its own folder, and then the newest. */
-  private static List<FoundFile> nearest(FoundFile file, List<FoundFile> others) {
-    String folder = file.name().substring(0, file.name().lastIndexOf('/') + 1);
-    return others.reversed().stream()
-        .sorted(Comparator.comparing(each -> !each.name().startsWith(folder)))
-        .limit(MOST_WITNESSED)
-        .toList();
-  }
-
-  private long[] witnessesOf(FoundFile file) {
-    return witnesses.computeIfAbsent(
-        file.object(), _ -> orNone(() -> prints.someOf(file, WITNESSES)));
-  }
-
-  /** The list's next revision deals with a file that has gone, and a reader with a damaged one. */
-  private static long[] orNone(Supplier<long[]> reading) {
-    try {
-      return reading.get();
-    } catch (ObjectStoreFailure e) {
-      if (!e.isLoss()) {
-        throw e;
-      }
-      return new long[0];
-    }
-  }
-
-  private static long rowsIn(List<FoundFile> files) {
-    return files.stream().mapToLong(FoundFile::rows).sum();
+  private static Set<ObjectStore.Version> objectsOf(List<FoundFile> files) {
+    return files.stream().map(FoundFile::object).collect(Collectors.toSet());
   }
 }

@@ -106,9 +106,7 @@ final class FileSurvey {
     // Other contents under a listed name are a new file, so the list can have a name twice.
     BitSet matched = new BitSet();
     BitSet unread = log.unreadAt(offsets);
-    ListRevision next =
-        new ListRevision(
-            source.place(), source.expired(), source.distinct(), log.files, countersBefore);
+    ListRevision next = source.revisionOf(log, countersBefore);
     Map<Integer, ObjectStore.Version> changed = new HashMap<>();
     Set<ObjectStore.Version> awaited = new HashSet<>();
     for (int i = 0; i < log.files.size(); i++) {

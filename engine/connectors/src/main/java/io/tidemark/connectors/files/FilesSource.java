@@ -16,6 +16,7 @@ import io.tidemark.plan.catalog.FilePlace;
 import io.tidemark.plan.catalog.FormerLengths;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
@@ -93,8 +94,7 @@ public record FilesSource(
       Relation.Source source, int countersBefore) {
     FilesSource files = of(source, new SourceOptions(source.options()));
     FileLog log = FileLog.of(source.files(), files.partitions);
-    ListRevision next =
-        new ListRevision(files.place, files.expired, files.distinct, log.files, countersBefore);
+    ListRevision next = files.revisionOf(log, countersBefore);
     IntStream.range(0, log.files.size())
         .filter(i -> !log.files.get(i).isVoid() && files.skipped.has(log.files.get(i).name()))
         .forEach(next::strike);
@@ -119,6 +119,11 @@ public record FilesSource(
   /** Two sources of one URL may have found its files in another order. */
   String identity() {
     return "files/" + source.id().value();
+  }
+
+  ListRevision revisionOf(FileLog log, int countersBefore) {
+    return new ListRevision(
+        place, expired, distinct, Watermark.of(source), log.files, countersBefore);
   }
 
   FileFolder folderIn(SourceType.Surroundings surroundings) {

@@ -9,6 +9,7 @@ import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.ValueRanges;
 import io.tidemark.runtime.ObjectStore;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -66,6 +67,20 @@ record FoundFile(
         object, footerChecksum, checksum, groupRows, groupTurns, ranges, Fate.VOID, counters);
   }
 
+  /**
+   * Returns the list's note that it repeats the files at some places there. That is a void entry
+   * whose groups have no rows, and those places for their turns.
+   */
+  FoundFile noteOfRepeating(int[] origins) {
+    return new FoundFile(
+        object, footerChecksum, checksum, new int[origins.length], origins, ranges, Fate.VOID, 0);
+  }
+
+  /** Undoes {@link #noteOfRepeating}, for an entry that is like a file with rows. */
+  IntStream notedOrigins() {
+    return isVoid() && !hasRows() ? IntStream.of(groupTurns) : IntStream.empty();
+  }
+
   FoundFile with(Fate other) {
     return new FoundFile(
         object, footerChecksum, checksum, groupRows, groupTurns, ranges, other, countersBefore);
@@ -110,6 +125,18 @@ record FoundFile(
 
   long rows() {
     return IntStream.of(groupRows).asLongStream().sum();
+  }
+
+  static long rowsIn(List<FoundFile> files) {
+    return files.stream().mapToLong(FoundFile::rows).sum();
+  }
+
+  List<FoundFile> rivalsAmong(List<FoundFile> files) {
+    return files.stream().filter(this::isRivalOf).toList();
+  }
+
+  boolean isRivalOf(FoundFile other) {
+    return mayShareRowWith(other) && !object.equals(other.object);
   }
 
   boolean mayShareRowWith(FoundFile other) {

@@ -5,12 +5,14 @@ import com.google.common.collect.ListMultimap;
 import io.tidemark.connectors.SourceMonitor.Doubt;
 import io.tidemark.connectors.files.FoundFile.Fate;
 import io.tidemark.plan.catalog.FilePlace;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -33,6 +35,7 @@ final class ListRevision {
   private final FilePlace place;
   private final FileNames expired;
   private final FileNames distinct;
+  private final @Nullable Watermark watermark;
   private final int countersBefore;
 
   /** The listed files that are not where and what they were. */
@@ -51,11 +54,13 @@ final class ListRevision {
       FilePlace place,
       FileNames expired,
       FileNames distinct,
+      @Nullable Watermark watermark,
       List<FoundFile> listed,
       int countersBefore) {
     this.place = place;
     this.expired = expired;
     this.distinct = distinct;
+    this.watermark = watermark;
     this.countersBefore = countersBefore;
     files = new ArrayList<>(listed);
   }
@@ -82,7 +87,8 @@ final class ListRevision {
 
   /** See {@link Compactions#among}. */
   interface Repeats {
-    Map<ObjectStore.Version, String> among(List<FoundFile> fresh, List<FoundFile> listed);
+    Map<ObjectStore.Version, List<ObjectStore.Version>> among(
+        List<FoundFile> fresh, List<FoundFile> listed);
   }
 
   /** Ends the revision with the files that the list lacks. */
@@ -100,17 +106,22 @@ final class ListRevision {
     ListMultimap<String, Integer> formerly = ArrayListMultimap.create();
     missing.stream().forEach(i -> formerly.put(files.get(i).name(), i));
     int listed = files.size();
-    Map<ObjectStore.Version, String> origins =
+    int[] struck =
+        IntStream.range(0, listed).filter(i -> files.get(i).countersBefore() > 0).toArray();
+    ListMultimap<FoundFile.Likeness, FoundFile> twins = ArrayListMultimap.create();
+    var origins =
         repeats.among(
             fresh.stream()
                 .map(FileInspector.Finding::file)
                 .filter(file -> !distinct.has(file.name()))
+                .filter(file -> !mayHaveLike.test(file) || needsVerdict(file, alike, twins))
                 .toList(),
             IntStream.range(0, listed)
                 .filter(i -> !missing.get(i) && !files.get(i).isVoid())
                 .mapToObj(files::get)
                 .toList());
     List<FileInspector.Finding> taken = new ArrayList<>();
+    List<FoundFile> repeating = new ArrayList<>();
     for (FileInspector.Finding each : fresh) {
       FoundFile file = each.file();
       List<Integer> copies = alike.get(file.likeness());
@@ -118,19 +129,68 @@ final class ListRevision {
           || !(isCopy(file, copies)
               || isOverwrite(file, formerly.get(file.name()))
               || isRewrite(file, left)
-              || isCompaction(file, origins.get(file.object())))) {
+              || isCompaction(file, copies, origins.get(file.object()))
+              || isLateStandIn(file, copies, struck))) {
         doubtStruck(file, copies, left);
         if (mayHaveLike.test(file)) {
           copies.add(files.size());
         }
         files.add(file);
         taken.add(each);
+      } else if (origins.containsKey(file.object())) {
+        repeating.add(file);
       }
     }
     deal(taken, listed);
+    note(repeating, origins);
     for (int i = 0; i < listed; i++) {
       settle(i);
     }
+  }
+
+  /** Returns false for a file that a note refuses, or that is a copy of an earlier new one. */
+  private boolean needsVerdict(
+      FoundFile file,
+      ListMultimap<FoundFile.Likeness, Integer> alike,
+      ListMultimap<FoundFile.Likeness, FoundFile> earlier) {
+    return countedOrigin(file, alike.get(file.likeness())) == null
+        && earlier.get(file.likeness()).stream().noneMatch(file::mayShareRowWith)
+        && earlier.put(file.likeness(), file);
+  }
+
+  /** Only rows that are still there prove a repeat, so the list keeps what has been found. */
+  private void note(
+      List<FoundFile> repeating, Map<ObjectStore.Version, List<ObjectStore.Version>> origins) {
+    Map<ObjectStore.Version, Integer> places = new HashMap<>();
+    for (int i = 0; !repeating.isEmpty() && i < files.size(); i++) {
+      if (!files.get(i).isVoid()) {
+        places.put(files.get(i).object(), i);
+      }
+    }
+    for (FoundFile file : repeating) {
+      int[] listed =
+          origins.getOrDefault(file.object(), List.of()).stream()
+              .flatMap(origin -> Stream.ofNullable(places.get(origin)))
+              .mapToInt(Integer::intValue)
+              .toArray();
+      if (listed.length > 0) {
+        files.add(file.noteOfRepeating(listed));
+      }
+    }
+  }
+
+  private Stream<FoundFile> notedOrigins(FoundFile file, List<Integer> alike) {
+    return alike.stream()
+        .flatMap(i -> files.get(i).notedOrigins().mapToObj(files::get))
+        .filter(file::mayShareRowWith);
+  }
+
+  private ObjectStore.@Nullable Version countedOrigin(FoundFile file, List<Integer> alike) {
+    return notedOrigins(file, alike)
+        .filter(origin -> !origin.isVoid())
+        .map(FoundFile::object)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Nearly all files are like no other, and so need no room in a map. */
@@ -230,16 +290,47 @@ final class ListRevision {
     return isRefused;
   }
 
-  private boolean isCompaction(FoundFile file, @Nullable String origin) {
+  /** It stays one until all its origins are skipped, whether or not they are still there. */
+  private boolean isCompaction(
+      FoundFile file, List<Integer> alike, @Nullable List<ObjectStore.Version> found) {
+    ObjectStore.Version origin = found == null ? countedOrigin(file, alike) : found.getFirst();
     return origin != null
         && refuse(
-            "%s has just the rows of other files, such as %s; if it is to take their place, as after a compaction, name either it or them in the option skip_files, and if its rows are to count too, name it in distinct_files"
-                .formatted(urlOf(file), place.urlOf(origin)));
+            "%s has just the rows of other files, such as %s; after a compaction, name either all its new files or all its old ones in the option skip_files, and if these rows are to count too, name this file in distinct_files"
+                    .formatted(urlOf(file), place.urlOf(origin.name()))
+                + lateness());
+  }
+
+  /** The watermark has passed the rows of a file that was read, and stays when that is skipped. */
+  private boolean isLateStandIn(FoundFile file, List<Integer> alike, int[] struck) {
+    if (watermark == null) {
+      return false;
+    }
+    int time = watermark.column();
+    return Stream.concat(
+            notedOrigins(file, alike),
+            IntStream.of(struck)
+                .mapToObj(files::get)
+                .filter(old ->
+                    old.mayShareRowWith(file)
+                        && (old.likeness().equals(file.likeness())
+                            || (old.ranges().has(time) && file.ranges().has(time)))))
+        .filter(old -> old.countersBefore() > 0)
+        .anyMatch(old ->
+            refuse(
+                "%s may take the place of %s, which was skipped, but the watermark has passed that, so its rows would be late; create a new source to have them in time, or name it in distinct_files to read them as late"
+                    .formatted(urlOf(file), urlOf(old))));
+  }
+
+  private String lateness() {
+    return watermark == null
+        ? ""
+        : "; under this source's watermark, skip no old file, since the new ones' rows are late: skip those, or create a new source";
   }
 
   private boolean refuse(String format, FoundFile file, int rival) {
     rivalled.set(rival);
-    return refuse(format.formatted(urlOf(file), urlOf(files.get(rival))));
+    return refuse(format.formatted(urlOf(file), urlOf(files.get(rival))) + lateness());
   }
 
   private boolean refuse(String cause) {
@@ -284,7 +375,8 @@ final class ListRevision {
         doubt(
             countersBefore,
             "%s has been deleted or changed, and %s may have brought its rows a second time (after a compaction, first name the old files in the source's option skip_files, and if files only expire, in expired_files)"
-                .formatted(urlOf(gone), urlOf(other)));
+                    .formatted(urlOf(gone), urlOf(other))
+                + lateness());
         return;
       }
     }

@@ -1,52 +1,80 @@
 package io.tidemark.connectors.files;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.tidemark.connectors.parquet.DecodedRows;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.GroupRows;
 import io.tidemark.connectors.parquet.RowShape;
+import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 
 /**
- * Hashes the rows of files by the source's columns, so that neither their writer nor their order
- * matters. Its calls block, and throw an {@link io.tidemark.runtime.ObjectStoreFailure}.
+ * Hashes the rows of files by some columns, so that neither their writer nor their order matters.
+ * Its calls block, and throw an {@link ObjectStoreFailure}. A file that has gone or is damaged has
+ * nothing, since the list's next revision or a reader deals with that.
  */
 record RowPrints(RowShape shape, FileFolder folder, ReadingRoom room) {
+  RowPrints with(List<Column> more) {
+    return new RowPrints(shape.with(more), folder, room);
+  }
+
+  /** See {@link FileColumns#spareFields}. */
+  List<Column> spareFieldsOf(FoundFile file) {
+    return unlessLost(
+        memory -> new FileColumns(folder.open(file.object(), memory), shape).spareFields(),
+        List.of());
+  }
+
   /** Returns the hashes of a few rows near a file's start. */
   long[] someOf(FoundFile file, int most) {
-    long[] first = of(file, _ -> true, false);
-    int step = Math.max(1, Math.ceilDiv(first.length, most));
-    return LongStream.range(0, Math.ceilDiv(first.length, step))
-        .map(i -> first[(int) i * step])
+    return of(file, _ -> true, false).elementSet().stream()
+        .mapToLong(Long::longValue)
+        .sorted()
+        .limit(most)
         .toArray();
   }
 
   /** Returns those of all its rows' hashes that are wanted. */
-  long[] allOf(FoundFile file, LongPredicate isWanted) {
+  Multiset<Long> allOf(FoundFile file, LongPredicate isWanted) {
     return of(file, isWanted, true);
   }
 
-  private long[] of(FoundFile file, LongPredicate isWanted, boolean isWhole) {
-    return room.patiently(memory -> read(file, isWanted, isWhole, memory));
+  private Multiset<Long> of(FoundFile file, LongPredicate isWanted, boolean isWhole) {
+    return unlessLost(memory -> read(file, isWanted, isWhole, memory), ImmutableMultiset.of());
   }
 
-  private long[] read(
+  private <T> T unlessLost(Function<LongConsumer, T> reading, T otherwise) {
+    try {
+      return room.patiently(reading);
+    } catch (ObjectStoreFailure e) {
+      if (!e.isLoss()) {
+        throw e;
+      }
+      return otherwise;
+    }
+  }
+
+  private Multiset<Long> read(
       FoundFile file, LongPredicate isWanted, boolean isWhole, LongConsumer memory) {
     FileColumns columns = new FileColumns(folder.open(file.object(), memory), shape);
     RowCodec codec = RowCodec.of(shape.columns().stream().map(Column::type).toList());
     BitSet all = new BitSet();
     all.set(0, shape.columns().size());
     BytesVector encoded = new BytesVector();
-    LongStream.Builder found = LongStream.builder();
+    Multiset<Long> found = HashMultiset.create();
     for (int group = 0; group < file.groupRows().length; group++) {
       long[] held = {0};
       GroupRows rows =
@@ -69,11 +97,11 @@ record RowPrints(RowShape shape, FileFolder folder, ReadingRoom room) {
           }
         }
         if (!isWhole) {
-          return found.build().toArray();
+          return found;
         }
       }
       memory.accept(-held[0]);
     }
-    return found.build().toArray();
+    return found;
   }
 }

@@ -61,6 +61,28 @@ public final class FileColumns {
         .toList();
   }
 
+  /**
+   * Returns its flat fields that fill no column, in types that no writer's habits change. Names
+   * that begin with {@code _} are a writer's own, such as the index of pandas.
+   */
+  public List<Column> spareFields() {
+    FieldMatcher matcher = new FieldMatcher(shape.columns(), DecodingRules.DEFAULT);
+    return file.schema().getFields().stream()
+        .filter(field -> field.isPrimitive() && !field.isRepetition(Type.Repetition.REPEATED))
+        .filter(field -> !field.getName().startsWith("_") && matcher.find(field.getName()) == null)
+        .map(field -> {
+          SqlType type = new LeafType(field.asPrimitiveType(), file.julianDates()).type;
+          return new Column(
+              field.getName(),
+              switch (type.kind()) {
+                case INTEGER -> SqlType.BIGINT;
+                case TIMESTAMP -> SqlType.TIMESTAMPTZ;
+                default -> type;
+              });
+        })
+        .toList();
+  }
+
   public long heapBytes() {
     return file.heapBytes();
   }

@@ -149,12 +149,17 @@ public final class ValueRanges {
         .toList();
   }
 
-  /**
-   * Returns whether some column's range has room for so many values, as an id's or a time's has.
-   */
-  public boolean spans(long values) {
-    return IntStream.iterate(0, at -> at < packed.length, this::after)
-        .anyMatch(at -> (double) greatestAt(at) - leastAt(at) + 1 >= values);
+  /** Returns the ends of the ranges with room for so many values, as an id's or a time's has. */
+  public List<End> endsSpanning(long values) {
+    List<End> ends = ends();
+    return IntStream.range(0, ends.size())
+        .filter(i -> (double) ends.get(i | 1).value - ends.get(i & ~1).value + 1 >= values)
+        .mapToObj(ends::get)
+        .toList();
+  }
+
+  public boolean has(int column) {
+    return ends().stream().anyMatch(end -> end.column == column);
   }
 
   /** Returns false if it is certain that no value of the file lies at or beyond an end. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What a shelf remembers of a registry: the schemas that records name, and the versions of their
@@ -60,11 +63,19 @@ record KeptSchemas(SchemaShelf shelf) {
     return all;
   }
 
-  /** Registries differ in how they lay a text out. */
+  /** Registries differ in how they lay a text out, and in the order of its JSON's keys. */
   static boolean areAlike(List<String> some, List<String> others) {
-    return CharMatcher.whitespace()
-        .removeFrom(some.toString())
-        .equals(CharMatcher.whitespace().removeFrom(others.toString()));
+    return Lists.transform(some, KeptSchemas::meaningOf)
+        .equals(Lists.transform(others, KeptSchemas::meaningOf));
+  }
+
+  private static Object meaningOf(String text) {
+    try {
+      return JsonMapper.shared().readTree(text);
+    } catch (JacksonException _) {
+      // It is Protobuf's.
+      return CharMatcher.whitespace().removeFrom(text);
+    }
   }
 
   /** Returns them in the order of the numbers in their names. */

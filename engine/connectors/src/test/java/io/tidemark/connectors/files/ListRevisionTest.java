@@ -30,6 +30,7 @@ class ListRevisionTest {
             new FilePlace(Map.of("url", "s3://lake/fees"), ""),
             expires ? new FileNames(Set.of(from), List.of()) : NONE,
             NONE,
+            null,
             List.of(file(from)),
             1);
     next.miss(0);

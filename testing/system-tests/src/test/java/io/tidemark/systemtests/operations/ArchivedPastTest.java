@@ -212,6 +212,12 @@ class ArchivedPastTest {
     send("stock", "a", 0, 1);
     rig.kafka.expire("stock", send("stock", "b", 1, 1) - 1);
     assertFails(sql, view, "55000", "drop the source and create it again");
+    run(sql, "ALTER SOURCE stock PAUSE");
+    assertFails(
+        sql,
+        "ALTER SOURCE stock RESUME WITH (history = 'available')",
+        "55000",
+        "drop the source and create it again");
 
     run(sql, "DROP SOURCE stock");
     run(sql, source);

@@ -366,6 +366,134 @@ class RewrittenFilesTest {
     assertThat(run(sql, "TABLE mixed_totals")).startsWith("3200 ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "dealt_widely, 60, 12, 60000, true",
+    "recompressed, 1, 1, 200, false",
+    "dealt_anew, 2, 2, 200, false",
+    "large, 4, 2, 1200000, false"
+  })
+  void aCompactionOfAnyShapeIsRefusedUntilAllOfOneSideIsSkipped(
+      String source, int inputs, int outputs, int ids, boolean hasView) throws Exception {
+    Path folder = dir.resolve(source);
+    String part = "SELECT range AS id FROM range(%d) WHERE %s = %d";
+    for (int i = 0; i < inputs; i++) {
+      write(
+          folder.resolve("old/%d.parquet".formatted(i)),
+          part.formatted(ids, "range // " + ids / inputs, i),
+          "");
+    }
+    if (hasView) {
+      run(sql, source(source, "id bigint", folder));
+      run(sql, totals(source + "_totals", source));
+    }
+    for (int i = 0; i < outputs; i++) {
+      write(
+          folder.resolve("new/%d.parquet".formatted(i)),
+          part.formatted(ids, "hash(range) % " + outputs, i),
+          ", COMPRESSION zstd");
+    }
+    if (!hasView) {
+      run(sql, source(source, "id bigint", folder));
+    }
+    assertRefused(source, "has just the rows of other files");
+    if (hasView) {
+      assertThat(run(sql, "TABLE %s_totals".formatted(source))).isEqualTo(totalsOf(ids));
+    }
+    if (inputs > 1) {
+      run(sql, "ALTER SOURCE %s SET (skip_files = 'old/0.parquet')".formatted(source));
+      assertRefused(source, "has just the rows of other files");
+    }
+
+    run(sql, "ALTER SOURCE %s SET (skip_files = 'old/*')".formatted(source));
+    rebuild(source);
+    assertBothCount(source, ids);
+  }
+
+  @Test
+  void aCompactionStaysRefusedAfterItsInputsHaveExpired() throws Exception {
+    Path folder = begin("outlived");
+    run(sql, "ALTER SOURCE outlived SET (expired_files = '*')");
+    writeIds(folder.resolve("merged.parquet"), 0, 200);
+    assertRefused("outlived", "merged.parquet has just the rows");
+    Files.delete(folder.resolve("old/0.parquet"));
+    Files.delete(folder.resolve("old/1.parquet"));
+    // The leader forgets what it has found, as in a restart.
+    run(sql, "ALTER SOURCE outlived ADD COLUMN more int");
+    assertRefused("outlived", "merged.parquet has just the rows");
+    assertThat(run(sql, "TABLE outlived_totals")).isEqualTo(totalsOf(200));
+
+    run(sql, "ALTER SOURCE outlived SET (skip_files = 'old/*')");
+    rebuild("outlived");
+    assertBothCount("outlived", 200);
+  }
+
+  @Test
+  void fieldsThatTheSourceDoesNotDeclareTellRowsApartIfAllFilesHaveThem() throws Exception {
+    Path folder = dir.resolve("undeclared");
+    String orders = "SELECT range AS order_id, 1 + range %% 3 AS id FROM range(%d, %d)";
+    write(folder.resolve("0.parquet"), orders.formatted(0, 3), "");
+    run(sql, source("undeclared", "id bigint", folder));
+    run(sql, totals("undeclared_totals", "undeclared"));
+    write(folder.resolve("1.parquet"), orders.formatted(3, 4), "");
+    write(folder.resolve("2.parquet"), orders.formatted(4, 40), "");
+    look("undeclared");
+    assertThat(run(sql, "TABLE undeclared_totals")).isEqualTo("40 79");
+
+    write(
+        folder.resolve("merged.parquet"),
+        "SELECT 'job' AS writer, id, order_id::int AS order_id FROM (%s)"
+            .formatted(orders.formatted(0, 4)),
+        "");
+    assertRefused("undeclared", "merged.parquet has just the rows");
+  }
+
+  @Test
+  void noFileTakesThePlaceOfOthersWhoseWatermarkMakesItsRowsLate() throws Exception {
+    Path folder = dir.resolve("timed");
+    String hours =
+        "SELECT range AS id, to_timestamp(range * 60) AS ts FROM range(%d * 60, %d * 60)";
+    for (int hour = 0; hour < 3; hour++) {
+      write(folder.resolve("old%d.parquet".formatted(hour)), hours.formatted(hour, hour + 1), "");
+    }
+    String columns = "id bigint, ts timestamptz, WATERMARK FOR ts AS ts - INTERVAL '1 minute'";
+    String view =
+        "CREATE OR REPLACE MATERIALIZED VIEW %1$s_rows WITH (late_events = 'skip') AS SELECT count(*) FROM %1$s";
+    run(sql, source("timed", columns, folder));
+    run(sql, view.formatted("timed"));
+    write(folder.resolve("merged.parquet"), hours.formatted(0, 2), "");
+    assertRefused("timed", "skip no old file");
+    run(sql, "ALTER SOURCE timed SET (skip_files = 'merged.parquet')");
+    run(sql, view.formatted("timed"));
+    assertThat(run(sql, "TABLE timed_rows")).isEqualTo("180");
+
+    run(sql, "ALTER SOURCE timed SET (skip_files = 'old0.parquet, old1.parquet')");
+    assertFails(sql, view.formatted("timed"), "55000", "its rows would be late");
+    Files.delete(folder.resolve("old0.parquet"));
+    Files.delete(folder.resolve("old1.parquet"));
+    run(sql, source("retimed", columns, folder));
+    run(sql, view.formatted("retimed"));
+    assertThat(run(sql, "TABLE retimed_rows")).isEqualTo("180");
+
+    run(sql, "ALTER SOURCE timed SET (distinct_files = 'merged.parquet')");
+    run(sql, totals("timed_totals", "timed"));
+    assertThat(run(sql, "TABLE timed_totals")).isEqualTo(totalsOf(180));
+  }
+
+  @Test
+  void anAddedColumnIsWidenedForTheFileThatIsRefusedForIt() throws Exception {
+    Path folder = dir.resolve("outgrown");
+    write(folder.resolve("0.parquet"), "SELECT 1 AS n, 5 AS id", "");
+    run(sql, source("outgrown", "n int", folder));
+    run(sql, "ALTER SOURCE outgrown ADD COLUMN id int");
+    run(sql, totals("outgrown_totals", "outgrown"));
+    write(folder.resolve("1.parquet"), "SELECT 2 AS n, 5000000000 AS id", "");
+    assertRefused("outgrown", "widen the column");
+
+    run(sql, "ALTER SOURCE outgrown ALTER COLUMN id TYPE bigint");
+    await(sql, "TABLE outgrown_totals", "2 5000000005");
+  }
+
   @Test
   void noSkippedRowIsServedOnceTheStatementHasReturned() throws Exception {
     Path folder = begin("prompt");
