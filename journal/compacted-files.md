@@ -20,6 +20,8 @@ A new file is refused if other files, old or new, have all its rows. It stays re
 4. A file is refused if the others have each row of its sample, and most of them just as often. Mere presence would refuse every file of a narrow table, such as one of shops alone.
 5. The list gets a note of the listed files that it repeats. That is a void entry without rows, so the stored format is 0.6.0's.
 
+The files that 0.6.0 has listed are judged [once](bugs/N218-listed-compaction-counts-twice.md), as in a first look.
+
 A first view must not wait for its files to be read twice. So before it, if the new files have over 2 million rows, and in a look of over 1,000 files, only 32 are examined, which have room for an id or a time: the largest whose ranges all end just where a smaller file's do, and the smallest that share one end with another. If one of those is refused, the largest 1,000 follow.
 
 Speeds were not measured. The leader reads a file in doubt once or twice more, and in step 3 whatever it overlaps.

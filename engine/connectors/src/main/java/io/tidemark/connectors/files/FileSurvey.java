@@ -40,6 +40,7 @@ final class FileSurvey {
   private final FilesSource source;
   private final FileFolder folder;
   private final FileInspector inspector;
+  private final RowPrints prints;
   private final Compactions compactions;
   private final RepeatedUploads uploads;
   private final ListRoom.Claim room;
@@ -49,6 +50,9 @@ final class FileSurvey {
   private final Map<ObjectStore.Version, FileInspector.Finding> opened = new ConcurrentHashMap<>();
 
   private final Map<ObjectStore.Version, ObjectStoreFailure> damaged = new ConcurrentHashMap<>();
+
+  /** Whether a review has found that no listed file repeats others. */
+  private boolean isCleared;
 
   /**
    * The outcome of a look.
@@ -67,8 +71,8 @@ final class FileSurvey {
     this.source = source;
     folder = source.folderIn(surroundings);
     inspector = new FileInspector(source, folder, ReadingRoom.of(surroundings));
-    compactions =
-        new Compactions(new RowPrints(source.shape(), folder, ReadingRoom.of(surroundings)));
+    prints = new RowPrints(source.shape(), folder, ReadingRoom.of(surroundings));
+    compactions = new Compactions(prints);
     uploads = new RepeatedUploads(folder);
     pool = surroundings.pool();
   }
@@ -164,7 +168,13 @@ final class FileSurvey {
         next.miss(i);
       }
     });
-    folder.checkCount(log.files.size() + fresh.size());
+    boolean isSealed =
+        log.files.stream().anyMatch(file -> file.object().equals(FoundFile.SEAL.object()));
+    if (!isSealed && !isCleared) {
+      isCleared =
+          !next.review((all, none) -> new Compactions(prints).among(all, none, false, isOver));
+    }
+    folder.checkCount(log.files.size() - (isSealed ? 1 : 0) + fresh.size());
     room.require(
         ListRoom.bytesOf(log.files) + fresh.values().stream().mapToLong(ListRoom::bytesOf).sum());
 
@@ -184,6 +194,9 @@ final class FileSurvey {
         .findFirst()
         .ifPresent(object -> failures.add(damageOf(object, changed.containsValue(object))));
     failures.addAll(next.refusals());
+    if (!isSealed && !next.files.equals(log.files)) {
+      next.files.add(FoundFile.SEAL);
+    }
     room.require(ListRoom.bytesOf(next.files));
     return new Result(
         next.files.equals(log.files) ? null : FileLog.pack(next.files),

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.primitives.ImmutableLongArray;
 import io.tidemark.connectors.parquet.FileColumns;
 import io.tidemark.connectors.parquet.ParquetInput;
 import io.tidemark.connectors.parquet.ValueRanges;
@@ -36,6 +37,18 @@ record FoundFile(
     /** Its offsets hold nothing any more: it was skipped, or went before any view counted it. */
     VOID
   }
+
+  /** An entry that no list of release 0.6.0 has, whose files were not compared by their rows. */
+  static final FoundFile SEAL =
+      new FoundFile(
+          new ObjectStore.Version("", 0, ""),
+          0,
+          0,
+          new int[0],
+          new int[0],
+          new ValueRanges(ImmutableLongArray.of()),
+          Fate.VOID,
+          0);
 
   /** Returns one whose groups have yet to get their turns. */
   static FoundFile of(ParquetInput file, FileColumns columns) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidemark.connectors.SourceMonitor.Doubt;
@@ -91,6 +93,31 @@ final class ListRevision {
         List<FoundFile> fresh, List<FoundFile> listed);
   }
 
+  /** Notes the listed files that repeat each other, and returns whether there are any. */
+  boolean review(Repeats repeats) {
+    List<FoundFile> present =
+        presentFiles().stream().filter(file -> !distinct.has(file.name())).toList();
+    var origins = repeats.among(present, List.of());
+    List<FoundFile> repeating =
+        present.stream().filter(file -> origins.containsKey(file.object())).toList();
+    note(repeating, origins);
+    repeating.stream()
+        .max(Comparator.comparingLong(FoundFile::rows))
+        .ifPresent(file ->
+            doubt(
+                countersBefore,
+                "it may have counted rows twice, since "
+                    + asCompaction(file, requireNonNull(origins.get(file.object())).getFirst())));
+    return !repeating.isEmpty();
+  }
+
+  private List<FoundFile> presentFiles() {
+    return IntStream.range(0, files.size())
+        .filter(i -> !missing.get(i) && !files.get(i).isVoid())
+        .mapToObj(files::get)
+        .toList();
+  }
+
   /** Ends the revision with the files that the list lacks. */
   void finish(List<FileInspector.Finding> found, Repeats repeats) {
     ListMultimap<FoundFile.Likeness, Integer> alike = ArrayListMultimap.create();
@@ -116,10 +143,7 @@ final class ListRevision {
                 .filter(file -> !distinct.has(file.name()))
                 .filter(file -> !mayHaveLike.test(file) || needsVerdict(file, alike, twins))
                 .toList(),
-            IntStream.range(0, listed)
-                .filter(i -> !missing.get(i) && !files.get(i).isVoid())
-                .mapToObj(files::get)
-                .toList());
+            presentFiles());
     List<FileInspector.Finding> taken = new ArrayList<>();
     List<FoundFile> repeating = new ArrayList<>();
     for (FileInspector.Finding each : fresh) {
@@ -145,6 +169,22 @@ final class ListRevision {
     note(repeating, origins);
     for (int i = 0; i < listed; i++) {
       settle(i);
+      refuseReviewed(i, alike.get(files.get(i).likeness()));
+    }
+  }
+
+  /** A note behind a file's own entry is a review's. No new view may count both sides. */
+  private void refuseReviewed(int index, List<Integer> alike) {
+    FoundFile file = files.get(index);
+    if (!alike.isEmpty() && !file.isVoid() && !distinct.has(file.name())) {
+      notedOrigins(
+              file,
+              alike.stream()
+                  .filter(i -> i > index && files.get(i).name().equals(file.name()))
+                  .toList())
+          .filter(origin -> !origin.isVoid() && !distinct.has(origin.name()))
+          .findFirst()
+          .ifPresent(origin -> refuse(asCompaction(file, origin.object())));
     }
   }
 
@@ -294,11 +334,13 @@ final class ListRevision {
   private boolean isCompaction(
       FoundFile file, List<Integer> alike, @Nullable List<ObjectStore.Version> found) {
     ObjectStore.Version origin = found == null ? countedOrigin(file, alike) : found.getFirst();
-    return origin != null
-        && refuse(
-            "%s has just the rows of other files, such as %s; after a compaction, name either all its new files or all its old ones in the option skip_files, and if these rows are to count too, name this file in distinct_files"
-                    .formatted(urlOf(file), place.urlOf(origin.name()))
-                + lateness());
+    return origin != null && refuse(asCompaction(file, origin));
+  }
+
+  private String asCompaction(FoundFile file, ObjectStore.Version origin) {
+    return "%s has just the rows of other files, such as %s; after a compaction, name either all its new files or all its old ones in the option skip_files, and if these rows are to count too, name this file in distinct_files"
+            .formatted(urlOf(file), place.urlOf(origin.name()))
+        + lateness();
   }
 
   /** The watermark has passed the rows of a file that was read, and stays when that is skipped. */
