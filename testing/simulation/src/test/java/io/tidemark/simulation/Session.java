@@ -121,7 +121,10 @@ final class Session {
     for (String sql : ddl) {
       Statement.Ddl statement = (Statement.Ddl) bind(sql, catalog);
       Catalog after = Transactions.applyAtOnce(catalog, statement, List.of());
-      steps.add(Transactions.step(catalog, statement, after));
+      steps.addAll(
+          statement instanceof Statement.Steps several
+              ? several.steps()
+              : List.of(Transactions.step(catalog, statement, after)));
       catalog = after;
     }
     Catalog defined = catalog;

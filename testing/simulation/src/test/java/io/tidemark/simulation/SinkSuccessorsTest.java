@@ -3,12 +3,18 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.router.Snapshot;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.Stamp;
+import io.tidemark.protocol.HistoryPoint;
+import io.tidemark.protocol.SinkPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No sink's end loses changes in silence, and none's start repeats or strands what a topic has. */
@@ -155,6 +161,74 @@ class SinkSuccessorsTest {
     run("ALTER SINK out RESUME");
 
     assertThatTheLedgerIsWhole();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aBackupFromTheMiddleOfAHandoverRepeatsNothing(boolean hasEnded, boolean sharesTopic) {
+    startLedger();
+    run("ALTER SINK out SET (shared_topic = %s)".formatted(sharesTopic));
+    CompletableFuture<Boolean> thaw = stallAHandover();
+    Snapshot backup = latest();
+
+    try (Snapshot.Hold _ = backup.hold()) {
+      if (hasEnded) {
+        thaw.complete(true);
+        nodes.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(latest().catalog().builds()).isEmpty();
+      }
+      RestoreTest.restoreWithRows(nodes.simulation, backup);
+    }
+
+    if (hasEnded) {
+      topics.rewritePositions(text -> noLaterThan(backup.epoch(), SinkPosition.parse(text)).text());
+      assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
+    } else {
+      run("ALTER SINK out RESUME");
+      wire(10);
+    }
+    assertThatTheLedgerIsWhole();
+  }
+
+  @Test
+  void aNewLeaderKeepsAWaitingSinksChangesFromADropBeforeItHasHeardOfThem() {
+    run("CREATE TABLE stock (id BIGINT PRIMARY KEY)");
+    run("CREATE MATERIALIZED VIEW shares AS SELECT id, 1 / id AS share FROM stock");
+    run(KEYED.replace("stock", "shares"));
+    run("INSERT INTO stock VALUES (0), (1)");
+    nodes.simulation.network().dropIf(sent -> sent.message() instanceof ToCoordinator.SliceStatus);
+    nodes.startOn(nodes.copyDisks());
+
+    assertThatThrownBy(() -> run("DROP SINK out")).hasMessageContaining("a drop would discard");
+  }
+
+  /** A successor may have sent only some of what it kept while it waited. */
+  private static SinkPosition noLaterThan(long epoch, SinkPosition found) {
+    Stamp stamp = new Stamp(found.point().stamp().generation(), Math.min(epoch, found.epoch()));
+    HistoryPoint point = new HistoryPoint(stamp, found.point().generationId());
+    return new SinkPosition(found.history(), found.cluster(), point, found.key(), found.copies());
+  }
+
+  /** Freezes one of the old sink's commits, later and later, until that lies just before a cut. */
+  private CompletableFuture<Boolean> stallAHandover() {
+    for (int steps = 0; steps < 50; steps++) {
+      var _ = handOver(new CompletableFuture<>());
+      wire(steps);
+      CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+      topics.thaw = thaw;
+      wire(100);
+      nodes.simulation.runFor(Duration.ofSeconds(1));
+      if (!latest().catalog().builds().isEmpty()) {
+        return thaw;
+      }
+      thaw.complete(true);
+      wire(100);
+    }
+    throw new AssertionError("no handover has stalled");
+  }
+
+  private Snapshot latest() {
+    return nodes.outcome(nodes.session(0).latest()).orElseThrow();
   }
 
   private void sendOneRow() {

@@ -196,7 +196,7 @@ public final class SinkChecks {
         ask(
             target
                 .positions(slices)
-                .thenApply(found -> conflictIn(found, identity).map(lead::concat)),
+                .thenApply(found -> conflictIn(found, progress).map(lead::concat)),
             ifSilent);
     if (sink.sharesTopic() || !awaitsFirstResume(progress)) {
       return List.of(ofPositions);
@@ -228,7 +228,8 @@ public final class SinkChecks {
 
   /** Takes the positions of all slices that have written a sink's topic, the latest last. */
   private Optional<String> conflictIn(
-      SequencedMap<String, String> positions, SinkProgress.Identity identity) {
+      SequencedMap<String, String> positions, SinkProgress progress) {
+    SinkProgress.Identity identity = progress.identity();
     List<String> known =
         state.history().latest().sinks().stream().map(each -> each.identity().sink()).toList();
     // After several restores, it has stood still since the history in which it last wrote.
@@ -239,7 +240,11 @@ public final class SinkChecks {
       String sink = SinkProgress.Identity.sinkOf(each.getKey());
       SinkPosition position = SinkPosition.parse(each.getValue());
       if (!sink.equals(identity.sink())) {
-        isSucceeded |= !known.contains(sink) && position.epoch() > restoredEpoch;
+        // One that was taking over when the backup was made goes on from this one's last epoch.
+        boolean wasNeighbour =
+            progress.dropped().stream().anyMatch(other -> other.identity().sink().equals(sink));
+        long lastEpoch = wasNeighbour ? restoredEpoch : Math.min(restoredEpoch, progress.sentEpoch());
+        isSucceeded |= !known.contains(sink) && position.epoch() > lastEpoch;
       } else if (position.conflictWith(identity).isPresent()) {
         return position.conflictWith(identity);
       } else {

@@ -2,6 +2,9 @@ package io.tidemark.coordinator.sinks;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
@@ -24,11 +27,11 @@ import org.slf4j.LoggerFactory;
  * Keeps a statement from dropping sinks that have yet to send what was committed before it. To
  * pause a sink is to say that its changes may go.
  */
-record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits) {
+record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits, SinkHandovers handovers) {
   private static final Logger LOG = LoggerFactory.getLogger(SinkDrops.class);
 
   /** A sink, as a transaction leaves it just before it drops it. */
-  record Doomed(RelationId origin, Relation relation) {}
+  record Doomed(RelationId origin, Relation relation, boolean handsOver) {}
 
   /** Finds the sinks that some DDL would drop now, by whatever statement or cascade. */
   List<Doomed> doomedBy(Statement.Ddl ddl) {
@@ -53,6 +56,12 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits)
       } else {
         follow(versions, newest, Transactions.applyAtOnce(newest, whole, List.of()), doomed);
       }
+    Set<String> takenOver =
+        new OutputStarts(newest, ddl.parts()).newSinks().stream()
+            .filter(sink -> !sink.hasSnapshot())
+            .map(Sink::topic)
+            .collect(Collectors.toSet());
+    doomed.replaceAll(each -> new Doomed(each.origin, each.relation, takenOver.contains(Sink.of(each.relation).topic())));
     } catch (RuntimeException _) {
       // It gets this error when it runs.
     }
@@ -72,7 +81,7 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits)
     for (var sink : List.copyOf(versions.keySet())) {
       RelationId id = requireNonNull(versions.get(sink));
       if (after.find(id).isEmpty()) {
-        doomed.add(new Doomed(sink, before.get(id)));
+        doomed.add(new Doomed(sink, before.get(id), false));
         versions.remove(sink);
       }
     }
@@ -85,13 +94,25 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits)
         .filter(progress -> !doomed.relation.building() && !sink.isPaused())
         .filter(progress -> progress.stop() == null && owes(progress, epoch))
         .filter(progress -> !failsAtItsSnapshot(progress))
-        .map(progress ->
-            "sink \"%s\" has yet to send the changes after epoch %d, which a drop would discard%s; try again once it has, or first run ALTER SINK %s PAUSE to give them up"
-                .formatted(
-                    sink.name(),
-                    reports.sentEpoch(progress),
-                    reports.errorOf(progress).map(" (%s)"::formatted).orElse(""),
-                    doomed.relation.qualifiedName().quoted()));
+        .map(progress -> doomed.handsOver ? whyNoHandover(sink, progress) :
+            "%s; try again once it has, or first run ALTER SINK %s PAUSE to give them up"
+                .formatted(debtOf(sink, progress), doomed.relation.qualifiedName().quoted()));
+  }
+
+  /** A paused sink hands nothing over, so that is no way on here. */
+  private String whyNoHandover(Sink sink, SinkProgress progress) {
+    CommittedEpoch latest = state.history().latest();
+    return handovers
+        .obstacle(progress, state.history().catalogOf(latest), latest)
+        .orElseGet(() -> debtOf(sink, progress) + "; try again once it has");
+  }
+
+  private String debtOf(Sink sink, SinkProgress progress) {
+    return "sink \"%s\" has yet to send the changes after epoch %d, which a drop would discard%s"
+        .formatted(
+            sink.name(),
+            reports.sentEpoch(progress),
+            reports.errorOf(progress).map(" (%s)"::formatted).orElse(""));
   }
 
   /** Its topic has never been whole, as when the brokers were mistyped. */
@@ -102,7 +123,7 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits)
 
   private boolean owes(SinkProgress progress, long epoch) {
     // The span of one that waits may never end, and need not if it is empty.
-    boolean hasNothing = reports.backlogBytes(progress) == 0 && !limits.folds(progress);
+    boolean hasNothing = reports.hasAll(progress) && reports.backlogBytes(progress) == 0 && !limits.folds(progress);
     return reports.sentEpoch(progress)
         < (hasNothing ? Math.min(epoch, progress.lastEpochBeforeOpenSpan()) : epoch);
   }

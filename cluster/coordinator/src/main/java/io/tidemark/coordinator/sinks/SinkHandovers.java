@@ -35,7 +35,7 @@ public final class SinkHandovers {
   private final Map<RelationId, Wanted> wanted = new HashMap<>();
 
   /** The first versions of the old sinks, and an epoch at which the new one was level. */
-  private record Wanted(List<RelationId> origins, long levelEpoch) {}
+  private record Wanted(List<RelationId> origins, long levelEpoch, Succession succession) {}
 
   SinkHandovers(ClusterState state, SliceReports reports) {
     this.state = state;
@@ -59,10 +59,26 @@ public final class SinkHandovers {
         continue;
       }
       isDone = false;
-      wanted.putIfAbsent(
-          view.id(), new Wanted(olds.stream().map(SinkProgress::origin).toList(), epoch.epoch()));
-      olds.forEach(
-          old -> obstacle(old, catalog, epoch).ifPresent(why -> fail.accept(view.id(), why)));
+      Succession succession =
+          new Succession(
+              catalog,
+              build,
+              view,
+              olds.stream()
+                  .map(old -> (Relation.View) catalog.get(old.versionIn(catalog).orElseThrow()))
+                  .toList());
+      succession
+          .objection(epoch.errors())
+          .or(() -> olds.stream().flatMap(old -> obstacle(old, catalog, epoch).stream()).findFirst())
+          .ifPresentOrElse(
+              why -> fail.accept(view.id(), why),
+              () ->
+                  wanted.putIfAbsent(
+                      view.id(),
+                      new Wanted(
+                          olds.stream().map(SinkProgress::origin).toList(),
+                          epoch.epoch(),
+                          succession)));
     }
     return isDone;
   }
@@ -92,24 +108,29 @@ public final class SinkHandovers {
     return follows(next, old) && old.sentEpoch() >= next.skippedEpoch();
   }
 
-  private Optional<String> obstacle(SinkProgress old, Catalog catalog, CommittedEpoch epoch) {
+  /** Returns why a sink cannot send up to a cut, and what to do. */
+  Optional<String> obstacle(SinkProgress old, Catalog catalog, CommittedEpoch epoch) {
     RelationId id = old.versionIn(catalog).orElseThrow();
     Sink sink = Sink.of(catalog.get(id));
     return reports
         .whyStuck(sink, old)
+        .map(why -> why + "; see tidemark.sinks, and try again once it is running")
         .or(() ->
             epoch
                 .storedStates(catalog)
                 .of(id)
                 .filter(status -> !status.passes())
-                .map(status -> "its input is " + status.label()))
+                .map(status ->
+                    "its input is %s; mend that first (for an overflow, %s)"
+                        .formatted(status.label(), Succession.PAST_OVERFLOW)))
         .map(why ->
-            "sink \"%s\" cannot hand its topic over to one without a snapshot until it sends again, or changes would be left out: %s"
-                .formatted(sink.name(), why));
+            "sink \"%s\" cannot hand its topic over to one without a snapshot until it sends again, or changes would be left out: %s, or %s"
+                .formatted(sink.name(), why, Succession.OR_EMPTY_TOPIC));
   }
 
   /** Makes the cuts that can lie at the last epoch, in its sinks, which go by their versions. */
-  void cut(SortedMap<RelationId, SinkProgress> sinks, Catalog catalog, long lastEpoch) {
+  void cut(SortedMap<RelationId, SinkProgress> sinks, Catalog catalog, CommittedEpoch last) {
+    long lastEpoch = last.epoch();
     wanted.keySet().retainAll(sinks.keySet());
     wanted.forEach((id, cut) -> {
       SinkProgress next = requireNonNull(sinks.get(id));
@@ -117,6 +138,7 @@ public final class SinkHandovers {
       olds.values().removeIf(old -> !cut.origins.contains(old.origin()));
       if (lastEpoch >= cut.levelEpoch
           && next.skippedEpoch() == lastEpoch
+          && cut.succession.objection(last.errors()).isEmpty()
           && olds.values().stream().allMatch(old -> old.lastEpochBeforeOpenSpan() >= lastEpoch)) {
         int shards = state.placement().shards().size();
         olds.forEach((version, old) ->

@@ -80,7 +80,7 @@ public final class SinkSupervisor {
   }
 
   SinkDrops drops() {
-    return new SinkDrops(state, reports, limits);
+    return new SinkDrops(state, reports, limits, handovers);
   }
 
   /** Has each slice sent up to a served epoch, by the leader of its shard. */
@@ -173,7 +173,7 @@ public final class SinkSupervisor {
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
     Map<String, List<Dropped>> dropped = droppedIn(epoch.epoch(), before.values(), history);
     limits.review(last.sinks(), history.catalogOf(last));
-    handovers.cut(before, catalog, last.epoch());
+    handovers.cut(before, catalog, last);
     List<SinkProgress> heirs =
         before.entrySet().stream()
             .filter(each -> catalog.get(each.getKey()).building())

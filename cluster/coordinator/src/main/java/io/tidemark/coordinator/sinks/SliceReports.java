@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -55,11 +54,15 @@ final class SliceReports {
   }
 
   long sentEpoch(SinkProgress progress) {
-    LongSummaryStatistics sent = of(progress).mapToLong(SliceStatus::sentEpoch).summaryStatistics();
+    return hasAll(progress)
+        ? Math.max(progress.sentEpoch(), of(progress).mapToLong(SliceStatus::sentEpoch).min().orElseThrow())
+        : progress.sentEpoch();
+  }
+
+  /** Returns whether each slice has reported to this leader. */
+  boolean hasAll(SinkProgress progress) {
     List<NodeId> slices = senders.get(progress.origin());
-    return slices == null || sent.getCount() < slices.size()
-        ? progress.sentEpoch()
-        : Math.max(progress.sentEpoch(), sent.getMin());
+    return slices != null && of(progress).count() >= slices.size();
   }
 
   long backlogBytes(SinkProgress progress) {

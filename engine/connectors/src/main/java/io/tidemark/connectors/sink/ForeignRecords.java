@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import java.util.Comparator;
 import io.tidemark.connectors.sink.SliceProgress.Mark;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at what follows a sink's last record in each partition. It allows only markers, aborted
+ * Looks at what follows a sink's last record in each partition, or its beginning. It allows only markers, aborted
  * records and the sink's own open transactions. Anything else may be the work of a sink that took
  * this one's place after its backup. All calls block.
  */
@@ -31,7 +32,7 @@ record ForeignRecords(KafkaSink sink, SinkBrokers brokers, List<String> slices) 
   /** Returns what follows the slices' positions, or why that cannot be known. */
   Optional<String> after(ProgressTopic.Contents found)
       throws ExecutionException, InterruptedException {
-    Map<Integer, Mark> lasts = new HashMap<>();
+    Map<Integer, Mark> lasts = beginningIn(found);
     for (SliceProgress own :
         slices.stream().map(found.progress()::get).filter(Objects::nonNull).toList()) {
       if (own.marks() == null) {
@@ -55,6 +56,16 @@ record ForeignRecords(KafkaSink sink, SinkBrokers brokers, List<String> slices) 
       }
       throw e;
     }
+  }
+
+  /** Slices may note it side by side, and only the first note has nothing of later writers. */
+  private Map<Integer, Mark> beginningIn(ProgressTopic.Contents found) {
+    return new HashMap<>(
+        slices.stream()
+            .map(found.beginnings()::get)
+            .filter(Objects::nonNull)
+            .min(Comparator.comparingLong(ends -> ends.values().stream().mapToLong(Mark::offset).sum()))
+            .orElse(Map.of()));
   }
 
   private @Nullable String search(BrokerLogs logs, TopicPartitionInfo info, @Nullable Mark last)

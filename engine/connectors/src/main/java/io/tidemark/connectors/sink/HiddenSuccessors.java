@@ -55,6 +55,7 @@ record HiddenSuccessors(KafkaSink sink, SinkBrokers brokers, String slice, Strin
               : new ProgressTopic.Contents();
       found.progress().keySet().removeIf(name -> !isOwn(name));
       found.slices().removeIf(name -> !isOwn(name));
+      found.beginnings().keySet().removeIf(name -> !isOwn(name));
       found.strangers().clear();
       found.mends().clear();
       return found;

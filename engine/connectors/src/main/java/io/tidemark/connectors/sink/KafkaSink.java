@@ -48,6 +48,7 @@ public final class KafkaSink implements SinkTarget {
   final String progressTopic;
   final String identitySuffix;
   final boolean sharesTopic;
+  final boolean hasSnapshot;
   private final String brokers;
   private final BrokerLogin login;
   private final String compression;
@@ -59,6 +60,7 @@ public final class KafkaSink implements SinkTarget {
     this.onNewWriter = onNewWriter;
     identitySuffix = sink.identitySuffix();
     sharesTopic = sink.sharesTopic();
+    hasSnapshot = sink.hasSnapshot();
     SourceOptions options = new SourceOptions(sink.options());
     for (String common : Sink.COMMON_OPTIONS) {
       var _ = options.optionalText(common);
@@ -90,7 +92,7 @@ public final class KafkaSink implements SinkTarget {
 
   @Override
   public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
-    return check(asked -> progressOf(slices, asked).positions());
+    return check(asked -> progressOf(slices, asked, false).positions());
   }
 
   @Override
@@ -117,17 +119,21 @@ public final class KafkaSink implements SinkTarget {
 
   @Override
   public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
-    return check(asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked)));
+    return check(asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked, !hasSnapshot)));
   }
 
-  private ProgressTopic.Contents progressOf(List<String> slices, SinkBrokers asked)
+  private ProgressTopic.Contents progressOf(List<String> slices, SinkBrokers asked, boolean fromBeginning)
       throws ExecutionException, InterruptedException {
     String topicId = asked.awaitTarget().topicId().toString();
     ProgressTopic progress = new ProgressTopic(this, asked);
     progress.requireKeptForGood();
-    return progress.exists()
-        ? progress.readOwn(slices, topicId, progress.claimedEnd())
-        : new ProgressTopic.Contents();
+    if (!progress.exists()) {
+      return new ProgressTopic.Contents();
+    }
+    long end = progress.claimedEnd();
+    return fromBeginning
+        ? progress.requireSameTopic(slices, progress.readAll(topicId, end))
+        : progress.readOwn(slices, topicId, end);
   }
 
   private interface Question<T> {

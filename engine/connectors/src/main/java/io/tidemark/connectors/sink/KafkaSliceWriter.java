@@ -73,7 +73,18 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           new HiddenSuccessors(sink, brokers, slice, target.id())
               .ruleOut(listed, !elsewhere.isWhole());
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
-          requireSameKeys(found);
+          // A slice without a position has read all there is.
+          boolean succeeds =
+              !sink.hasSnapshot
+                  && found.progress().keySet().stream().noneMatch(this::isOwn)
+                  && found.beginnings().keySet().stream().noneMatch(this::isOwn);
+          requireSameKeys(found, succeeds);
+          if (succeeds) {
+            var _ =
+                trueEndAt(
+                    new ProgressTopic(sink, brokers)
+                        .noteOfBeginning(slice, target.id(), target.marksOfEverything()));
+          }
           foundPositions.putAll(elsewhere.positions());
           foundPositions.putAll(found.positions());
           committedPosition = found.positions().get(slice);
@@ -147,7 +158,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     SinkBrokers asked = requireNonNull(brokers);
     TopicPartition partition = new TopicPartition(sink.topic, orphan.partition());
     String owner = SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).orElse(null);
-    if (owner == null || Identity.sinkOf(owner).equals(Identity.sinkOf(slice))) {
+    if (owner == null || isOwn(owner)) {
       return;
     }
     // Any program may choose such a name, and a fence would end it. Only a sink has a position.
@@ -201,13 +212,18 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     return requireNonNull(target).id();
   }
 
+  private boolean isOwn(String other) {
+    return Identity.sinkOf(other).equals(Identity.sinkOf(slice));
+  }
+
   /** A key with other bytes is another key to Kafka, and goes to another partition. */
-  private void requireSameKeys(ProgressTopic.Contents found) {
+  private void requireSameKeys(ProgressTopic.Contents found, boolean succeeds) {
     Integer id = requireNonNull(encoder).keySchemaId();
+    boolean followsLast = succeeds && !sink.sharesTopic && id != null;
     found
         .progress()
         .forEach((name, progress) -> {
-          if (Identity.sinkOf(name).equals(Identity.sinkOf(slice))
+          if ((isOwn(name) || (followsLast && name.equals(found.progress().lastEntry().getKey())))
               && progress.keySchemaId() != null
               && !progress.keySchemaId().equals(id)) {
             throw new SinkFailure(

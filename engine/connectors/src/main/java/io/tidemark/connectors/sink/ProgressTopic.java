@@ -1,7 +1,9 @@
 package io.tidemark.connectors.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.sink.SliceProgress.Mark;
 import io.tidemark.connectors.SinkFailure;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +33,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 /**
  * The compacted topic that holds the {@link SliceProgress} of each slice, under its name. Beside it
  * lies a note that the slice has had a writer, with the id of its topic, and one for each partition
- * in which it has set out to write another sink's commit marker again. All calls block.
+ * in which it has set out to write another sink's commit marker again. A sink without a snapshot
+ * also notes where its topic ended when it began. All calls block.
  */
 final class ProgressTopic {
   /** Compaction leaves the newest segment alone, and a new sink has to read all of that. */
@@ -40,6 +43,10 @@ final class ProgressTopic {
   private static final int SAFE_REPLICAS = 3;
   private static final int FIRST_WINDOW = 1024;
   private static final String OPENED = "/opened";
+
+  /** Releases up to 0.6.0 take any other new key for a position. */
+  private static final String BEGAN = "/began" + OPENED;
+
   private static final String MENDS = "/mends/";
   private static final int FETCH_BYTES = 1 << 20;
 
@@ -55,14 +62,16 @@ final class ProgressTopic {
    * @param strangers the slices that wrote another topic, which may have had the same name
    * @param mends by slice and partition, the offset in its last {@link #noteOfMending}. Those that
    *     are older than the slice's progress may be missing.
+   * @param beginnings by slice, its {@link #noteOfBeginning}, if the reading went back that far
    */
   record Contents(
       SequencedMap<String, SliceProgress> progress,
       Set<String> slices,
       Set<String> strangers,
-      Map<String, Map<Integer, Long>> mends) {
+      Map<String, Map<Integer, Long>> mends,
+ Map<String, Map<Integer, Mark>> beginnings) {
     Contents() {
-      this(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+      this(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
     }
 
     SequencedMap<String, String> positions() {
@@ -93,6 +102,12 @@ final class ProgressTopic {
 
   ProducerRecord<byte[], byte[]> noteOfOpening(String slice, String topicId) {
     return record(partition.topic(), slice + OPENED, topicId);
+  }
+
+  /** Returns a record that says that all up to some marks is older than the slice's sink. */
+  ProducerRecord<byte[], byte[]> noteOfBeginning(
+      String slice, String topicId, Map<Integer, Mark> ends) {
+    return record(partition.topic(), slice + BEGAN, new SliceProgress(topicId, null, ends, "").text());
   }
 
   /** Returns a record that says that a transaction which hangs at an offset was committed. */
@@ -220,6 +235,10 @@ final class ProgressTopic {
       int mends = entry.key().indexOf(MENDS);
       if (!entry.value().startsWith(topicId)) {
         contents.strangers.add(entry.key());
+      } else if (entry.key().endsWith(BEGAN)) {
+        contents.beginnings.put(
+            entry.key().replace(BEGAN, ""),
+            requireNonNull(SliceProgress.parse(entry.value()).marks()));
       } else if (mends >= 0) {
         contents
             .mends
@@ -245,7 +264,10 @@ final class ProgressTopic {
   /** Reads back for the sink's own slices, which cannot go on in another topic. */
   Contents readOwn(List<String> slices, String topicId, long endOffset)
       throws ExecutionException, InterruptedException {
-    Contents contents = read(slices, topicId, endOffset);
+    return requireSameTopic(slices, read(slices, topicId, endOffset));
+  }
+
+  Contents requireSameTopic(List<String> slices, Contents contents) {
     if (slices.stream().anyMatch(contents.strangers::contains)) {
       throw sink.recreated();
     }

@@ -227,6 +227,20 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
     assertThat(doubtAboutEnd(sink, "tidemark-trimmed-0")).contains("nothing shows", "is gone");
   }
 
+  @Test
+  void whatATopicHadBeforeASinkWithoutASnapshotBeganDoesNotFollowIt() {
+    KafkaSink old = newSink("inherited");
+    KafkaSink heir = sink(kafka.address(), old.topic, PROGRESS, Map.of("snapshot", "false"));
+    String[] slices = {"tidemark-heir-0", "tidemark-heir-1"};
+    send(old, "tidemark-testator-0", 1, "old");
+    opened(heir, slices[0]);
+    assertThat(doubtAboutEnd(heir, slices)).isEmpty();
+
+    send(old, "tidemark-usurper-0", 1, "later");
+    opened(heir, slices[0]);
+    assertThat(doubtAboutEnd(heir, slices)).contains("another writer's record");
+  }
+
   private static String doubtAboutEnd(KafkaSink sink, String... slices) {
     return settled(() -> sink.doubtAboutEnd(List.of(slices))).orElse("");
   }

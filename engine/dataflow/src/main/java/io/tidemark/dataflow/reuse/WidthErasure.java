@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.reuse;
 
+import io.tidemark.plan.Widths;
 import io.tidemark.dataflow.graph.GraphParts;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Widenings;
-import java.util.Set;
 
 /**
  * Takes the widths of types out of a part of a graph, wherever they change neither a value nor its
@@ -14,39 +14,11 @@ import java.util.Set;
  * comparing, and cannot run.
  */
 final class WidthErasure {
-  /** These give the same for all widths. Others may not, as {@code to_hex(-1)} shows. */
-  private static final Set<String> BY_VALUE =
-      Set.of(
-          "=",
-          "<>",
-          "<",
-          "<=",
-          ">",
-          ">=",
-          "= any",
-          "<> all",
-          "array",
-          "concat",
-          "(sort key)",
-          "to_json",
-          "json_build_object",
-          "jsonb_build_object",
-          "is null",
-          "is not null",
-          "is distinct from",
-          "is not distinct from",
-          "coalesce",
-          "nullif",
-          "greatest",
-          "least");
-
-  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "%", "mod", "abs");
-
   private WidthErasure() {}
 
   /** Returns whether a call gives the same for wider integers, unless it has overflowed. */
   static boolean ignoresWidths(Expr.Call call) {
-    return BY_VALUE.contains(call.function()) || ARITHMETIC.contains(call.function());
+    return Widths.BY_VALUE.contains(call.function()) || Widths.ARITHMETIC.contains(call.function());
   }
 
   static <T> T of(T part, Class<T> type) {
@@ -82,7 +54,7 @@ final class WidthErasure {
     }
     boolean catches =
         caught || function.equals(Functions.VALUE_OR_NULL) || function.equals(Functions.ERROR_OF);
-    boolean anyWidth = BY_VALUE.contains(function) || (ARITHMETIC.contains(function) && !caught);
+    boolean anyWidth = Widths.BY_VALUE.contains(function) || (Widths.ARITHMETIC.contains(function) && !caught);
     // Only integers have overloads by width.
     String overload =
         anyWidth

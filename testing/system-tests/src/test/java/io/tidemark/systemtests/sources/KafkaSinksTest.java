@@ -326,6 +326,18 @@ class KafkaSinksTest {
       all.run("ALTER SINK rekeyed_out RESUME");
 
       KafkaCluster.await(() -> topic.read().size(), 22);
+
+      all.run(
+          "BEGIN; DROP SINK rekeyed_out; CREATE SINK rekeyed_out FROM rekeyed WITH (%s, envelope = 'upsert', key = 'id', parallelism = 2, snapshot = false); COMMIT"
+              .formatted(options("rekeyed", "avro").replace(registry.url(), other.url())));
+      all.run("DELETE FROM rekeyed WHERE id = 2");
+      all.await(
+          "SELECT state, error LIKE '%schema id%' FROM tidemark.sinks WHERE name = 'rekeyed_out'",
+          "stopped|t");
+      all.run("ALTER SINK rekeyed_out SET (registry = '%s')".formatted(first.url()));
+      all.run("ALTER SINK rekeyed_out RESUME");
+
+      KafkaCluster.await(() -> topic.read().size(), 23);
       assertThat(topic.read().stream().map(sent -> sent.key().substring(0, 5)).distinct())
           .hasSize(1);
       all.run("DROP TABLE rekeyed CASCADE");
