@@ -11,7 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a handover the topic adds up to the new sink's relation, or it is refused with a way on. */
+/**
+ * After a handover the topic adds up to the new sink's relation, or it is refused with a way on.
+ */
 class SinkSuccessionsTest {
   private static final String DROP = "DROP SINK out";
   private static final String WIDEN = "ALTER SOURCE wires ALTER COLUMN fee TYPE BIGINT";
@@ -53,7 +55,9 @@ class SinkSuccessionsTest {
         "WITH (on_error = '%s') AS SELECT payer, %s FROM wires %%s %s"
             .formatted(
                 onError,
-                isKeyed ? "max(coalesce(fee, 3) * amount::int) AS total" : "coalesce(fee, 3) * amount::int AS total",
+                isKeyed
+                    ? "max(coalesce(fee, 3) * amount::int) AS total"
+                    : "coalesce(fee, 3) * amount::int AS total",
                 isKeyed ? "GROUP BY payer" : "");
     String options = isKeyed ? KEYED : "envelope = 'append'";
     start(query.formatted(""), options);
@@ -74,7 +78,9 @@ class SinkSuccessionsTest {
     start("AS SELECT payer, sum(coalesce(fee, 3)) / 2 AS half FROM wires GROUP BY payer", KEYED);
 
     refuses("casts such arguments", DROP, WIDEN, successor(KEYED));
-    run(view("AS SELECT payer, sum(coalesce(fee, 3))::bigint / 2 AS half FROM wires GROUP BY payer"));
+    run(
+        view(
+            "AS SELECT payer, sum(coalesce(fee, 3))::bigint / 2 AS half FROM wires GROUP BY payer"));
     commit(DROP, WIDEN, successor(KEYED));
 
     assertThatTheTopicAddsUp();
@@ -131,7 +137,8 @@ class SinkSuccessionsTest {
   }
 
   private static String sink(String options) {
-    return "CREATE SINK out FROM v WITH (connector = 'simulated', topic = 'out', %s)".formatted(options);
+    return "CREATE SINK out FROM v WITH (connector = 'simulated', topic = 'out', %s)"
+        .formatted(options);
   }
 
   private static String successor(String options) {
@@ -148,7 +155,8 @@ class SinkSuccessionsTest {
         session
             .latest()
             .thenCompose(epoch ->
-                session.commit(epoch, ++token, List.of(statements), List.of(), new CompletableFuture<>()));
+                session.commit(
+                    epoch, ++token, List.of(statements), List.of(), new CompletableFuture<>()));
     var _ = nodes.outcome(done);
     assertThat(done).isDone();
     var _ = done.join();

@@ -3,11 +3,11 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.router.Snapshot;
-import io.tidemark.protocol.ToCoordinator;
-import io.tidemark.types.Stamp;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.SinkPosition;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.router.Snapshot;
+import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -243,7 +243,8 @@ public final class SinkChecks {
         // One that was taking over when the backup was made goes on from this one's last epoch.
         boolean wasNeighbour =
             progress.dropped().stream().anyMatch(other -> other.identity().sink().equals(sink));
-        long lastEpoch = wasNeighbour ? restoredEpoch : Math.min(restoredEpoch, progress.sentEpoch());
+        long lastEpoch =
+            wasNeighbour ? restoredEpoch : Math.min(restoredEpoch, progress.sentEpoch());
         isSucceeded |= !known.contains(sink) && position.epoch() > lastEpoch;
       } else if (position.conflictWith(identity).isPresent()) {
         return position.conflictWith(identity);

@@ -2,9 +2,6 @@ package io.tidemark.coordinator.sinks;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
@@ -14,12 +11,15 @@ import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a statement from dropping sinks that have yet to send what was committed before it. To
  * pause a sink is to say that its changes may go.
  */
-record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits, SinkHandovers handovers) {
+record SinkDrops(
+    ClusterState state, SliceReports reports, BacklogLimits limits, SinkHandovers handovers) {
   private static final Logger LOG = LoggerFactory.getLogger(SinkDrops.class);
 
   /** A sink, as a transaction leaves it just before it drops it. */
@@ -56,12 +57,15 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits,
       } else {
         follow(versions, newest, Transactions.applyAtOnce(newest, whole, List.of()), doomed);
       }
-    Set<String> takenOver =
-        new OutputStarts(newest, ddl.parts()).newSinks().stream()
-            .filter(sink -> !sink.hasSnapshot())
-            .map(Sink::topic)
-            .collect(Collectors.toSet());
-    doomed.replaceAll(each -> new Doomed(each.origin, each.relation, takenOver.contains(Sink.of(each.relation).topic())));
+      Set<String> takenOver =
+          new OutputStarts(newest, ddl.parts())
+              .newSinks().stream()
+                  .filter(sink -> !sink.hasSnapshot())
+                  .map(Sink::topic)
+                  .collect(Collectors.toSet());
+      doomed.replaceAll(each ->
+          new Doomed(
+              each.origin, each.relation, takenOver.contains(Sink.of(each.relation).topic())));
     } catch (RuntimeException _) {
       // It gets this error when it runs.
     }
@@ -94,9 +98,11 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits,
         .filter(progress -> !doomed.relation.building() && !sink.isPaused())
         .filter(progress -> progress.stop() == null && owes(progress, epoch))
         .filter(progress -> !failsAtItsSnapshot(progress))
-        .map(progress -> doomed.handsOver ? whyNoHandover(sink, progress) :
-            "%s; try again once it has, or first run ALTER SINK %s PAUSE to give them up"
-                .formatted(debtOf(sink, progress), doomed.relation.qualifiedName().quoted()));
+        .map(progress ->
+            doomed.handsOver
+                ? whyNoHandover(sink, progress)
+                : "%s; try again once it has, or first run ALTER SINK %s PAUSE to give them up"
+                    .formatted(debtOf(sink, progress), doomed.relation.qualifiedName().quoted()));
   }
 
   /** A paused sink hands nothing over, so that is no way on here. */
@@ -123,7 +129,8 @@ record SinkDrops(ClusterState state, SliceReports reports, BacklogLimits limits,
 
   private boolean owes(SinkProgress progress, long epoch) {
     // The span of one that waits may never end, and need not if it is empty.
-    boolean hasNothing = reports.hasAll(progress) && reports.backlogBytes(progress) == 0 && !limits.folds(progress);
+    boolean hasNothing =
+        reports.hasAll(progress) && reports.backlogBytes(progress) == 0 && !limits.folds(progress);
     return reports.sentEpoch(progress)
         < (hasNothing ? Math.min(epoch, progress.lastEpochBeforeOpenSpan()) : epoch);
   }

@@ -69,7 +69,8 @@ public final class SinkHandovers {
                   .toList());
       succession
           .objection(epoch.errors())
-          .or(() -> olds.stream().flatMap(old -> obstacle(old, catalog, epoch).stream()).findFirst())
+          .or(() ->
+              olds.stream().flatMap(old -> obstacle(old, catalog, epoch).stream()).findFirst())
           .ifPresentOrElse(
               why -> fail.accept(view.id(), why),
               () ->

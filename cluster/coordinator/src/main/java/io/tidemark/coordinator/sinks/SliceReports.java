@@ -55,7 +55,9 @@ final class SliceReports {
 
   long sentEpoch(SinkProgress progress) {
     return hasAll(progress)
-        ? Math.max(progress.sentEpoch(), of(progress).mapToLong(SliceStatus::sentEpoch).min().orElseThrow())
+        ? Math.max(
+            progress.sentEpoch(),
+            of(progress).mapToLong(SliceStatus::sentEpoch).min().orElseThrow())
         : progress.sentEpoch();
   }
 

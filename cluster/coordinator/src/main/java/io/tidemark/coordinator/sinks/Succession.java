@@ -63,7 +63,8 @@ record Succession(Catalog catalog, Build build, Relation.View next, List<Relatio
 
   private static Optional<String> otherRecords(Sink old, Sink sink) {
     if (old.envelope() != sink.envelope() || !formatOf(old).equals(formatOf(sink))) {
-      return Optional.of("its envelope or format is not that of the topic's records; keep both, or ");
+      return Optional.of(
+          "its envelope or format is not that of the topic's records; keep both, or ");
     }
     List<Column> before = old.keyColumns();
     List<Column> after = sink.keyColumns();
@@ -86,7 +87,7 @@ record Succession(Catalog catalog, Build build, Relation.View next, List<Relatio
     SqlType type = column.type();
     boolean showsSize = type.kind() == SqlType.Kind.BIGINT || type.kind() == SqlType.Kind.NUMERIC;
     return old.name().equals(column.name())
-        && (showsSize && formatOf(sink).equals("avro")
+        && ((showsSize && formatOf(sink).equals("avro"))
             ? type.equals(old.type())
             : Widenings.holds(type, old.type()));
   }

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.sink;
 
-import java.util.Comparator;
 import io.tidemark.connectors.sink.SliceProgress.Mark;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,9 +22,9 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at what follows a sink's last record in each partition, or its beginning. It allows only markers, aborted
- * records and the sink's own open transactions. Anything else may be the work of a sink that took
- * this one's place after its backup. All calls block.
+ * Looks at what follows a sink's last record in each partition, or its beginning. It allows only
+ * markers, aborted records and the sink's own open transactions. Anything else may be the work of a
+ * sink that took this one's place after its backup. All calls block.
  */
 record ForeignRecords(KafkaSink sink, SinkBrokers brokers, List<String> slices) {
   private static final int FETCH_BYTES = 1 << 20;
@@ -64,7 +64,9 @@ record ForeignRecords(KafkaSink sink, SinkBrokers brokers, List<String> slices) 
         slices.stream()
             .map(found.beginnings()::get)
             .filter(Objects::nonNull)
-            .min(Comparator.comparingLong(ends -> ends.values().stream().mapToLong(Mark::offset).sum()))
+            .min(
+                Comparator.comparingLong(
+                    ends -> ends.values().stream().mapToLong(Mark::offset).sum()))
             .orElse(Map.of()));
   }
 

@@ -119,10 +119,12 @@ public final class KafkaSink implements SinkTarget {
 
   @Override
   public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
-    return check(asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked, !hasSnapshot)));
+    return check(asked ->
+        new ForeignRecords(this, asked, slices).after(progressOf(slices, asked, !hasSnapshot)));
   }
 
-  private ProgressTopic.Contents progressOf(List<String> slices, SinkBrokers asked, boolean fromBeginning)
+  private ProgressTopic.Contents progressOf(
+      List<String> slices, SinkBrokers asked, boolean fromBeginning)
       throws ExecutionException, InterruptedException {
     String topicId = asked.awaitTarget().topicId().toString();
     ProgressTopic progress = new ProgressTopic(this, asked);

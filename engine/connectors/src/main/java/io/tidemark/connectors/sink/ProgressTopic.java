@@ -3,8 +3,8 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.connectors.sink.SliceProgress.Mark;
 import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.sink.SliceProgress.Mark;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,9 +69,14 @@ final class ProgressTopic {
       Set<String> slices,
       Set<String> strangers,
       Map<String, Map<Integer, Long>> mends,
- Map<String, Map<Integer, Mark>> beginnings) {
+      Map<String, Map<Integer, Mark>> beginnings) {
     Contents() {
-      this(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
+      this(
+          new LinkedHashMap<>(),
+          new HashSet<>(),
+          new HashSet<>(),
+          new HashMap<>(),
+          new HashMap<>());
     }
 
     SequencedMap<String, String> positions() {
@@ -107,7 +112,8 @@ final class ProgressTopic {
   /** Returns a record that says that all up to some marks is older than the slice's sink. */
   ProducerRecord<byte[], byte[]> noteOfBeginning(
       String slice, String topicId, Map<Integer, Mark> ends) {
-    return record(partition.topic(), slice + BEGAN, new SliceProgress(topicId, null, ends, "").text());
+    return record(
+        partition.topic(), slice + BEGAN, new SliceProgress(topicId, null, ends, "").text());
   }
 
   /** Returns a record that says that a transaction which hangs at an offset was committed. */

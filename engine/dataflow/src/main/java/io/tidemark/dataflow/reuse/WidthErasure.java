@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.reuse;
 
-import io.tidemark.plan.Widths;
 import io.tidemark.dataflow.graph.GraphParts;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Widths;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Widenings;
 
@@ -54,7 +54,8 @@ final class WidthErasure {
     }
     boolean catches =
         caught || function.equals(Functions.VALUE_OR_NULL) || function.equals(Functions.ERROR_OF);
-    boolean anyWidth = Widths.BY_VALUE.contains(function) || (Widths.ARITHMETIC.contains(function) && !caught);
+    boolean anyWidth =
+        Widths.BY_VALUE.contains(function) || (Widths.ARITHMETIC.contains(function) && !caught);
     // Only integers have overloads by width.
     String overload =
         anyWidth
