@@ -40,7 +40,7 @@ final class StoredArchives {
 
   private static List<Path> filesIn(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.filter(Files::isRegularFile).toList();
+      return files.filter(file -> file.toString().endsWith(".tar.gz")).toList();
     }
   }
 
