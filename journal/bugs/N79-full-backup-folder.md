@@ -6,7 +6,7 @@
 
 **Cause.** Old points go only after a manifest has given them up, and none could be written.
 
-**Fix.** While uploads fail, they go without one. Leases are still read first. A restore of such a point that begins in that very moment fails, and names the missing object.
+**Fix.** While uploads fail, they go without one. Leases are still read first. A restore of such a point that begins in that very moment fails, and names the missing object. The `oldest_time` of `tidemark.backups` moves on with them, though only in that leader's memory.
 
 **Test.** `BackupSimulationTest.aFullStoreIsFreedOfThePointsThatHavePassedKeep`.
 

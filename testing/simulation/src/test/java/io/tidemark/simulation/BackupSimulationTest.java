@@ -115,6 +115,27 @@ class BackupSimulationTest extends BackupStory {
   }
 
   @Test
+  void pointsThatGoWhileUploadsFailAreNoLongerOffered() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    outgrowAllBases();
+    var objects = backups.store.objects();
+    backups.store.beforeEachCall(name -> {
+      if (name.contains("/") && !objects.containsKey(name)) {
+        throw new ObjectStoreFailure("no space is left", true);
+      }
+    });
+    pay(1, 20);
+    String oldest = "SELECT oldest_time FROM tidemark.backups";
+    var before = payments.query(oldest);
+
+    define("ALTER BACKUP b SET (keep = '5 seconds')");
+    pay(1, 30);
+
+    assertThat(payments.query(oldest)).isNotEqualTo(before).doesNotContain("null");
+  }
+
+  @Test
   void oldObjectsGoUnlessARestoreNeedsThem() {
     define(Backups.create("30 seconds"));
     pay(1, 10);

@@ -40,7 +40,7 @@ final class BackupCollector {
   private long passedNanos;
   private long passedNumber;
   private @Nullable Point proposed;
-  private long passedOldest;
+  private @Nullable Point passedOldest;
   private @Nullable String error;
   private volatile boolean isClosed;
 
@@ -54,6 +54,11 @@ final class BackupCollector {
 
   void close() {
     isClosed = true;
+  }
+
+  /** Returns a manifest's oldest point, or a later one if that has gone without a manifest. */
+  Point oldestLeft(Point listed) {
+    return passedOldest != null && passedOldest.number() > listed.number() ? passedOldest : listed;
   }
 
   /** Returns why the last pass failed, if it did. */
@@ -82,9 +87,11 @@ final class BackupCollector {
     Point oldest = isStuck && later != null ? later : listed;
     if (pass == null
         && oldest != null
-        && (last.number() > passedNumber || oldest.number() > passedOldest)
+        && (last.number() > passedNumber
+            || passedOldest == null
+            || oldest.number() > passedOldest.number())
         && context.nanos() - passedNanos >= pauseNanos) {
-      passedOldest = oldest.number();
+      passedOldest = oldest;
       passedNanos = context.nanos();
       passedNumber = last.number();
       pass =

@@ -263,7 +263,7 @@ final class BackupWriter {
     return new ClusterReport.BackupReport(
         backup.name(),
         state,
-        oldest,
+        oldest == null ? null : collector.oldestLeft(oldest),
         oldest == null ? null : newest,
         Math.max(0, ageMillis),
         trouble == null ? remark() : trouble);
