@@ -21,6 +21,15 @@ def grants():
         yield "GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + ", ".join(f"u{i}" for i in range(first, first + 100))
 
 
+def unequal_grants():
+    """Each table has a user of its own, so that no two lists are equal."""
+    for first in range(0, 1000, 100):
+        yield several("CREATE TABLE t{i} (id int); CREATE USER own{i}; GRANT INSERT ON t{i} TO own{i}", first, 100)
+    for first in range(0, 10000, 200):
+        yield several("CREATE USER u{i}", first, 200)
+        yield "GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + ", ".join(f"u{i}" for i in range(first, first + 200))
+
+
 def comments():
     yield f"CREATE TABLE a ({WIDE}); CREATE TABLE b ({WIDE})"
     for table in "ab":
@@ -29,6 +38,9 @@ def comments():
 
 PARTS = {
     "grants": grants(),
+    "unequal-lists": unequal_grants(),
+    "long-defaults": (several("CREATE TABLE t{i} (a text DEFAULT '{i}" + "x" * 200000 + "')", first, 2) for first in range(0, 2000, 2)),
+    "distinct-columns": ("; ".join(f"CREATE TABLE t{i} ({WIDE.replace('c', f'c{i}_')})" for i in range(first, first + 10)) for first in range(0, 2000, 10)),
     "comments": comments(),
     "wide-tables": (several(f"CREATE TABLE t{{i}} ({WIDE})", first, 10) for first in range(0, 2000, 10)),
     "long-views": (several("CREATE VIEW v{i} AS SELECT n FROM beat WHERE n IN (" + ",".join(map(str, range(20000))) + ")", first, 2) for first in range(0, 2000, 2)),
