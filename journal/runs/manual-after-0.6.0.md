@@ -1,6 +1,6 @@
 # The manual against the code, after 0.6.0
 
-The author of the list of promises found 24 contradictions between pages, and 15 promises that fell out when the manual was halved. A fixer settled them by reading the code and the tests. Named tests were read, and not run again.
+The author of the list of promises found 24 contradictions between pages, and 15 promises that fell out when the manual was halved. A fixer settled them by reading the code and the tests. About half of the tests below were read, and the others judged by their names. None was run again.
 
 ## Contradictions
 
@@ -57,7 +57,7 @@ The 21 promises that had been weakened were not judged here.
 
 ## What the fixes had outdated
 
-- Six sentences said that an event is rejected, where a source now stops.
+- Several sentences said that an event is rejected, where a source now stops.
 - The example of a PostgreSQL source had no `ssl_ca`, which the new default needs for a private authority.
 - The page on old state named only 0.5.0, and lacked two of the new marks. No page but the changelog listed the old defaults.
 - The figures called release 0.6.0 "this code".
