@@ -9,3 +9,5 @@
 **Fix.** Either file does. The cache is synced before it gets its name.
 
 **Test.** `CreationsTest.theOneCommandStartsOnAFolderThatHasNoIdentityYetOrAnyMore`. The sync has none, since it takes a real power cut.
+
+**Cost.** `--create-cluster` now also takes a foreign folder that has a file named `lock`, as a start without that option always did.

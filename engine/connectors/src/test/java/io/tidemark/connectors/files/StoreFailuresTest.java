@@ -1,5 +1,6 @@
 package io.tidemark.connectors.files;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AutoClose;
@@ -114,12 +114,13 @@ class StoreFailuresTest {
             .reader(node, new WantedColumns(BitSet.valueOf(new long[] {1})))) {
       reader.leaveOut(gaps);
       reader.seek(source.identity(), 0, 0);
-      while (reader.position(0) < ENDS[3] && reader.failure().isEmpty()) {
-        if (reader.poll(Integer.MAX_VALUE, rows) == 0) {
-          node.skip(Duration.ofSeconds(1));
-          LockSupport.parkNanos(100_000);
-        }
-      }
+      eagerly()
+          .until(() -> {
+            if (reader.poll(Integer.MAX_VALUE, rows) == 0) {
+              node.skip(Duration.ofSeconds(1));
+            }
+            return reader.position(0) >= ENDS[3] || reader.failure().isPresent();
+          });
       return reader.failure().isEmpty();
     }
   }

@@ -2,10 +2,8 @@ package io.tidemark.runtime.message;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.hash.Hashing;
-import io.tidemark.runtime.Channel;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 
 /**
  * Makes equal attachments one array while they are in use. A node gets a new catalog from every
@@ -16,14 +14,7 @@ public final class SharedParts {
 
   private SharedParts() {}
 
-  /** Only the channels that carry catalogs share, and their receivers change no array. */
-  public static UnaryOperator<byte[]> on(Channel channel) {
-    return channel == Channel.GATEWAY || channel == Channel.CONFIRMED || channel == Channel.WORKER
-        ? SharedParts::share
-        : UnaryOperator.identity();
-  }
-
-  static byte[] share(byte[] part) {
+  public static byte[] share(byte[] part) {
     if (part.length < Sink.ATTACHED_BYTES) {
       return part;
     }

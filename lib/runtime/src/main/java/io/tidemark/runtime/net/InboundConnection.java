@@ -5,9 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
+import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Receivers;
 import io.tidemark.runtime.message.SharedParts;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +28,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.hello = hello;
     frames =
         new FrameReader(
-            SharedParts.on(hello.channel()),
+            sharingOn(hello.channel()),
             (body, attachments) ->
                 receivers.deliver(hello.from(), hello.channel(), body, attachments));
+  }
+
+  /** Only the channels that carry catalogs share, and their receivers change no array. */
+  static UnaryOperator<byte[]> sharingOn(Channel channel) {
+    return channel == Channel.GATEWAY || channel == Channel.CONFIRMED || channel == Channel.WORKER
+        ? SharedParts::share
+        : UnaryOperator.identity();
   }
 
   @Override

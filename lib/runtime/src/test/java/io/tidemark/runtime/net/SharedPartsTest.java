@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.message.SharedParts;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +24,8 @@ class SharedPartsTest {
     ByteBuf wire = Unpooled.buffer(2000);
     var _ = new MessageFrame(new Message(new byte[1000])).writeTo(wire);
     List<byte[]> parts = new ArrayList<>();
-    new FrameReader(SharedParts.on(channel), (_, attachments) -> parts.addAll(attachments))
+    new FrameReader(
+            InboundConnection.sharingOn(channel), (_, attachments) -> parts.addAll(attachments))
         .read(wire);
     return parts.getFirst();
   }

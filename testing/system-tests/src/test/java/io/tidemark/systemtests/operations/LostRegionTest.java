@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LostRegionTest {
   private static final String FOLLOW = "ALTER SOURCE orders RESUME WITH (mirror = 'same_offsets')";
   private static final String TOTALS = "SELECT n || ' ' || total FROM revenue";
-  private static final long FIRST_MILLIS = System.currentTimeMillis();
+  private static final long FIRST_MILLIS = 1_700_000_000_000L;
 
   @TempDir Path dir;
 
@@ -41,7 +42,7 @@ class LostRegionTest {
           LocalCluster original =
               LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
           Connection sql = original.connect(0)) {
-        kafka.createTopic("orders", 3);
+        createOrders(kafka, Map.of());
         produce(kafka, 0, 500, id -> id);
         run(
             sql,
@@ -72,7 +73,7 @@ class LostRegionTest {
         run(sql, steps[0]);
         assertRefused(sql, FOLLOW, "cannot be compared");
 
-        mirror.createTopic("orders", 3);
+        createOrders(mirror, Map.of());
         await(sql, "SELECT error LIKE '%RESUME WITH (mirror%' FROM tidemark.sources", "t");
         produce(mirror, 0, 990, id -> id);
         assertRefused(sql, FOLLOW, "has not reached");
@@ -113,7 +114,7 @@ class LostRegionTest {
         LocalCluster cluster =
             LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL.withNodes(1));
         Connection sql = cluster.connect(0)) {
-      kafka.createTopic("orders", 3);
+      createOrders(kafka, Map.of());
       produce(kafka, 0, 100, id -> id);
       run(
           sql,
@@ -149,14 +150,21 @@ class LostRegionTest {
     try (Admin admin = kafka.admin()) {
       admin.deleteTopics(List.of("orders")).all().get();
     }
-    kafka.createTopic("orders", 3, settings);
+    createOrders(kafka, settings);
+  }
+
+  /** The records' times are old, so they must not expire by them. */
+  private static void createOrders(KafkaBroker kafka, Map<String, String> settings) {
+    Map<String, String> all = new HashMap<>(settings);
+    all.put("retention.ms", "-1");
+    kafka.createTopic("orders", 3, all);
   }
 
   @Test
   void aPausedRestoreStaysAtItsMomentUntilItsSourceIsResumed() throws Exception {
     Path backup = dir.resolve("backup");
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
-      kafka.createTopic("orders", 3);
+      createOrders(kafka, Map.of());
       produce(kafka, 0, 100, id -> id);
       try (LocalCluster original =
               LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));

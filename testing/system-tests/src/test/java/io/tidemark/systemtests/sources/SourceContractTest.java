@@ -23,11 +23,13 @@ import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What every connector owes: no source counts as fresh, in step or running without proof. */
+@Tag("timed")
 @Timeout(300)
 class SourceContractTest {
   private static final String REFUSED = "error 57P03";

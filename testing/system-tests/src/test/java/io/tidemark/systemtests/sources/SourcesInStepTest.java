@@ -226,7 +226,10 @@ class SourcesInStepTest {
         """);
     rig.run("ALTER SOURCE joined_out PAUSE");
     send("joined_out", item(1));
-    Thread.sleep(TOLERATED.plusSeconds(1));
+    rig.await(
+        "SELECT staleness > '%d s' FROM tidemark.relations WHERE name = 'sold'"
+            .formatted(TOLERATED.plusSeconds(1).toSeconds()),
+        "t");
     assertThat(rig.query("TABLE left_over")).isEqualTo("0");
 
     send("joined_in", item(1));
