@@ -22,7 +22,7 @@ every 5 s, so a sole coordinator may take that long to follow a true correction.
 
 **What is left.** With one clock, or two that differ, no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
 not fall, since views have dropped rows by it. Following a jump only after a while would cover only jumps that are shorter than that, and
-would store wrong times after every true one.
+would store wrong times after every true one. (The last section does so after all, and refuses instead of storing.)
 
 ## Once the clocks are back
 
@@ -63,3 +63,28 @@ and a restart. A view that filtered groups kept its totals, although Kafka had l
 **Cost.** A view that filters events needs their history again, or `history = 'discard'`. Sinks over such views stop, and must be created again. The command is refused while such a view is being built.
 
 **Left.** Nothing mends by itself, so the first reproduction still fails. A reader of the changed tests pointed that out, after I had taken the bug off the list.
+
+## A leap must last
+
+A reader of this page pointed out that the way on can cost totals, although the leader can see a leap: its monotonic clock does not explain it.
+
+**Fix.** `ClockLeaps` keeps the agreed time's lead over the leader's monotonic clock. If that grows by over 15 s, the epochs' time goes on at the old lead, and their commits carry the flag that
+refuses what uses `now()`. If the clocks come back, no row has expired and nobody need act. If the leap lasts as long as it is large, or 5 minutes, it is followed. A new leader finds the flag in the last
+commit and doubts anew. `RESET TIME` is refused meanwhile, since it would suspend views that are right.
+
+| Option | Why, or why not |
+| --- | --- |
+| Serve the held time | It is wrong after every true correction or suspension. |
+| Compare each epoch with the one before | Heartbeats that were held up lower the agreed time, and its return would pass for a leap. So a lower lead must last 5 minutes too. |
+| Doubt the time after each restart | An outage looks like a leap, so every cluster would refuse after one. |
+| Let `RESET TIME` confirm a leap | One statement would have a harmless meaning and a costly one, and the clocks could change between them. |
+| A flag of its own | It would change the commit's format for the sake of a message. The one message names both directions. |
+| A threshold of 10 s, as for refusals | `WritesInDoubtTest` steps the clocks by 12 s. A wrong step of 15 s costs only 5 s of refusals. |
+
+**What failed.** `StalenessTest` caught the first version, which gave 14 s of staleness after an outage of 45 s. A held time trails by the outage, and `LogEnds` took that for a lead of the new leader's clock. It now overstates instead.
+
+**Test.** `ClockTest.aLeapThatIsTakenBackExpiresNoRowAndNeedsNoReset`, `aLeapThatLastsIsFollowed` and `anOutageOrAFreezeIsNoLeap`. Four older tests there now let their jumps last, so as to be followed.
+
+**Cost.** After a true correction, or a suspension that the monotonic clock misses, what uses `now()` is refused for up to 5 minutes. A change of leader starts that wait again.
+
+**Left.** A leap that outlasts the wait, or that comes before a leader's first epoch, is followed as before. The reproduction now shows the latter. Backups and archives still go by the agreed time at once.

@@ -124,7 +124,7 @@ record GatewayRequests(
     }
     if (command instanceof Command.Define(Statement.Ddl ddl, _, _)
         && ddl.parts().stream().anyMatch(Statement.ResetTime.class::isInstance)
-        && !state.history().latest().isTimeAhead()) {
+        && !state.history().latest().isAheadOf(register.agreedWallMillis())) {
       return new Outcome.Failed(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the time needs no reset, since now() is not ahead of the clocks");

@@ -6,6 +6,7 @@ import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.builds.BackfillMeter;
 import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.epochs.Broadcast;
+import io.tidemark.coordinator.epochs.ClockLeaps;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.EpochTrace;
@@ -111,6 +112,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   final GapReviews gapReviews;
   final EpochTrace trace;
   private final ThresholdReviews reviews;
+  private final ClockLeaps leaps;
   private final SinkSupervisor sinks;
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
@@ -187,6 +189,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     slotReleases = new SlotReleases(clock, state, connectors, this::append);
     meter = new BackfillMeter(state, watch);
+    leaps = new ClockLeaps(clock);
     resumptions = new Resumptions(clock, register::agreedWallMillis, state, watch, this::append);
     archives =
         new ArchiveSupervisor(
@@ -394,7 +397,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             ? new Running(
                 new EpochDriver(
                     platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace,
-                    reviews, this))
+                    reviews, leaps, this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  *     Timings#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  * @param stoppedSources those that had stopped when the epoch was planned, and why
- * @param isTimeAhead whether its time is so far ahead of the clocks that nothing may go by it
+ * @param isTimeAhead whether its time is so far ahead of the clocks, or they have leapt so far
+ *     ahead of it, that nothing may go by it
  * @param skews null if they were not looked for, as by releases up to 0.5.0
  */
 @RecordBuilder
@@ -242,12 +243,16 @@ public record CommittedEpoch(
 
   /** Compares its time with the one that the cluster's clocks agree on. */
   public CommittedEpoch comparedWith(long agreedMillis) {
-    return withIsTimeAhead(timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS);
+    return withIsTimeAhead(isTimeAhead || isAheadOf(agreedMillis));
   }
 
-  /** Returns why what depends on {@code now()} is refused, if its time is ahead. */
+  public boolean isAheadOf(long agreedMillis) {
+    return timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS;
+  }
+
+  /** Returns why what depends on {@code now()} is refused, if it is. */
   public String describeLead() {
-    return "a clock has gone back, and until %s or ALTER CLUSTER RESET TIME, now() is ahead of the clock"
+    return "the clocks have jumped: if forward, now() follows once that has lasted, for 5 minutes at most; if back, now() is ahead of the clock until %s or ALTER CLUSTER RESET TIME"
         .formatted(Instant.ofEpochSecond(timeMicros / 1_000_000));
   }
 

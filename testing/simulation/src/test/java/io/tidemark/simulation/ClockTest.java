@@ -10,12 +10,15 @@ import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time of epochs never falls, so no single clock may carry it off. */
 class ClockTest {
+  private static final Duration DOUBT = Duration.ofMinutes(5);
+
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
 
@@ -34,7 +37,7 @@ class ClockTest {
     assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
 
     simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofHours(1)));
-    simulation.runFor(Duration.ofSeconds(12));
+    simulation.runFor(DOUBT.plusSeconds(12));
     assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
   }
 
@@ -84,7 +87,7 @@ class ClockTest {
     assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
 
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(1));
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(DOUBT.plusSeconds(12));
     assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
   }
 
@@ -99,10 +102,10 @@ class ClockTest {
     payments.runAndWait("INSERT INTO visits VALUES ($1)");
 
     // A small correction only makes the time stand still for a moment.
-    jumpAndReturn(payments, Duration.ofSeconds(8));
+    jumpAndReturn(payments, Duration.ofSeconds(8), Duration.ZERO);
     assertThat(payments.query("TABLE above")).containsExactly("1");
 
-    jumpAndReturn(payments, Duration.ofMinutes(3));
+    jumpAndReturn(payments, Duration.ofMinutes(3), Duration.ofMinutes(3));
     for (int round = 0; round < 2; round++) {
       Session session = payments.session(0);
       for (String sql : List.of("SELECT now()", "TABLE recent", "TABLE above")) {
@@ -133,7 +136,7 @@ class ClockTest {
     assertThatThrownBy(() -> payments.runAndWait("ALTER CLUSTER RESET TIME"))
         .hasMessageContaining("needs no reset");
 
-    jumpAndReturn(payments, Duration.ofDays(365));
+    jumpAndReturn(payments, Duration.ofDays(365), DOUBT);
     Session session = payments.session(0);
     Snapshot ahead = payments.outcome(session.latest()).orElseThrow();
     assertThat(ahead.whyUnfinished()).as("what a pin would wait for").isEmpty();
@@ -159,11 +162,81 @@ class ClockTest {
     assertThat(payments.query("TABLE above")).containsExactly("2");
   }
 
-  private static void jumpAndReturn(Payments payments, Duration jump) {
-    for (Duration step : List.of(jump, jump.negated())) {
-      payments.simulation.nodes().forEach(node -> node.jumpWallClock(step));
-      payments.simulation.runFor(Duration.ofSeconds(6));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLeapThatIsTakenBackExpiresNoRowAndNeedsNoReset(int nodes) {
+    Payments payments = withARecentVisit(nodes);
+    jump(payments, Duration.ofDays(365));
+    for (int node = 0; node < nodes; node++) {
+      assertTimeIsRefused(payments);
+      assertThat(payments.pay(0, 1)).isTrue();
+      payments.kill(node);
+      payments.simulation.runFor(Duration.ofSeconds(10));
+      payments.start(node);
+      payments.simulation.runFor(Duration.ofSeconds(10));
     }
+    assertTimeIsRefused(payments);
+    assertThatThrownBy(() -> payments.runAndWait("ALTER CLUSTER RESET TIME"))
+        .hasMessageContaining("needs no reset");
+
+    jump(payments, Duration.ofDays(-365));
+    payments.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(payments.query("TABLE recent")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLeapThatLastsIsFollowed(int nodes) {
+    Payments payments = withARecentVisit(nodes);
+    jump(payments, Duration.ofHours(2));
+    payments.simulation.runFor(DOUBT.minusSeconds(20));
+    assertTimeIsRefused(payments);
+    payments.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(payments.query("TABLE recent")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anOutageOrAFreezeIsNoLeap(int nodes) {
+    Payments payments = withARecentVisit(nodes);
+    payments.simulation.nodes().forEach(SimulatedNode::pause);
+    payments.simulation.runFor(Duration.ofMinutes(10));
+    payments.simulation.nodes().forEach(SimulatedNode::resume);
+    payments.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(payments.query("TABLE recent")).containsExactly("1");
+
+    payments.kill(IntStream.range(0, nodes).toArray());
+    payments.simulation.runFor(Duration.ofHours(2));
+    payments.start(IntStream.range(0, nodes).toArray());
+    payments.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(payments.query("TABLE recent")).containsExactly("0");
+  }
+
+  private static Payments withARecentVisit(int nodes) {
+    Payments payments = new Payments(SimulatedCluster.Shape.small(nodes).withCoordinators(nodes));
+    payments.runAndWait("CREATE TABLE visits (id BIGINT, at timestamptz)");
+    payments.runAndWait(
+        "CREATE MATERIALIZED VIEW recent AS SELECT count(*) FROM visits WHERE at > now() - interval '1 hour'");
+    payments.runAndWait("INSERT INTO visits VALUES ($1, now())");
+    return payments;
+  }
+
+  private static void assertTimeIsRefused(Payments payments) {
+    Session session = payments.session(0);
+    for (String sql : List.of("SELECT now()", "TABLE recent")) {
+      assertRefused(payments, session.latest().thenCompose(at -> session.query(sql, at)));
+    }
+  }
+
+  private static void jumpAndReturn(Payments payments, Duration jump, Duration lasting) {
+    jump(payments, jump);
+    payments.simulation.runFor(lasting);
+    jump(payments, jump.negated());
+  }
+
+  private static void jump(Payments payments, Duration step) {
+    payments.simulation.nodes().forEach(node -> node.jumpWallClock(step));
+    payments.simulation.runFor(Duration.ofSeconds(6));
   }
 
   private static void assertRefused(Payments payments, CompletableFuture<?> read) {

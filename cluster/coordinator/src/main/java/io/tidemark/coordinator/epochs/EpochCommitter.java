@@ -91,7 +91,10 @@ final class EpochCommitter {
         new EpochSummary(
             epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
     CommittedEpoch next =
-        summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
+        summary
+            .toCommit(watch, clock.wallMillis())
+            .withStopped(epoch.stoppedSources)
+            .withIsTimeAhead(epoch.isTimeHeld);
     next = gate.addTo(next, epoch.planned.catalog(), epoch.openedNanos, timings);
     BooleanSupplier hasRoom = () -> PinLimits.refusal(workers) == null;
     next = priorVersions.addTo(next, epoch.planned.catalog(), hasRoom);

@@ -112,6 +112,7 @@ public final class EpochDriver {
       PartitionAssigner readers,
       EpochTrace trace,
       ThresholdReviews reviews,
+      ClockLeaps leaps,
       Commits commits) {
     this.clock = platform.clock();
     this.broadcast = broadcast;
@@ -147,7 +148,7 @@ public final class EpochDriver {
             platform, state, workers, watch, cutTaker, pacing, readers, trace, planner, builds,
             commits);
     CommittedEpoch latest = state.history().latest();
-    time = new EpochTime(latest, state.history().catalogOf(latest), clock.nanos());
+    time = new EpochTime(latest, state.history().catalogOf(latest), leaps, clock.nanos());
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
   }

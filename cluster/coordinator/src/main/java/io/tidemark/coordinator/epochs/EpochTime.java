@@ -12,7 +12,9 @@ final class EpochTime {
   /** The agreed time may move by this much within the skew that the clocks are allowed. */
   private static final long LEAST_LEAP_MICROS = 2_000_000;
 
+  private final ClockLeaps leaps;
   private long micros;
+  private boolean isHeld;
   private int resets;
   private long closedMicros;
   private long closedNanos;
@@ -21,7 +23,9 @@ final class EpochTime {
   /** For how long the leader has stood still since the last epoch was closed. */
   private long stoodNanos;
 
-  EpochTime(CommittedEpoch last, Catalog itsCatalog, long nowNanos) {
+  EpochTime(CommittedEpoch last, Catalog itsCatalog, ClockLeaps leaps, long nowNanos) {
+    this.leaps = leaps;
+    leaps.continueAfter(last);
     micros = last.timeMicros();
     closedMicros = micros;
     closedNanos = nowNanos;
@@ -32,7 +36,12 @@ final class EpochTime {
   /** Returns the time of the next barrier, which is that of the epoch that it closes. */
   long atBarrier(@Nullable UncommittedEpoch closing, long agreedMillis) {
     int resetsNow = closing == null ? resets : closing.planned.catalog().timeResets();
-    micros = Math.max(resetsNow == resets ? micros + 1 : 0, agreedMillis * 1000);
+    if (resetsNow != resets) {
+      leaps.trustClocks();
+    }
+    long believedMillis = leaps.believedMillis(agreedMillis);
+    isHeld = believedMillis < agreedMillis;
+    micros = Math.max(resetsNow == resets ? micros + 1 : 0, believedMillis * 1000);
     resets = resetsNow;
     return micros;
   }
@@ -51,6 +60,7 @@ final class EpochTime {
     long unseenMicros = micros - closedMicros - (nowNanos - closedNanos) / 1000;
     epoch.closedNanos = nowNanos;
     epoch.timeMicros = micros;
+    epoch.isTimeHeld = isHeld;
     epoch.leapMicros = (unseenMicros > LEAST_LEAP_MICROS ? unseenMicros : 0) + stoodNanos / 1000;
     stoodNanos = 0;
     closedMicros = micros;

@@ -36,6 +36,9 @@ final class UncommittedEpoch {
 
   long timeMicros;
 
+  /** Whether its time leaves out a leap of the clocks, which may yet prove right. */
+  boolean isTimeHeld;
+
   /** How much of the time since the epoch before this leader has not seen pass. */
   long leapMicros;
 

@@ -51,10 +51,9 @@ public final class LogEnds {
       long seen = previous.wallMillis() - wallMillis;
       long fall = seen > 0 ? seen + LONGEST_REST_MILLIS : 0;
       if (stamp.generation() != previous.stamp().generation()) {
-        long lostLead =
-            previous.wallMillis()
-                - previous.timeMicros() / 1000
-                - Math.max(0, wallMillis - agreedMillis);
+        // A time that is in doubt can trail by the outage, and so proves no lead.
+        long keptLead = previous.isTimeAhead() ? 0 : Math.max(0, wallMillis - agreedMillis);
+        long lostLead = previous.wallMillis() - previous.timeMicros() / 1000 - keptLead;
         if (seen > Math.max(0, lostLead) + LONGEST_REST_MILLIS) {
           return NEVER;
         }
