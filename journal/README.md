@@ -27,7 +27,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
   any later page that changed it.
 - Figures belong to the commit and the machine named beside them, so compare them only within a table. [Performance](../docs/performance.md)
   has the current ones. A machine's *load* is its load average, and most machines here were virtual ones with 32 AMD EPYC cores.
-- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, 0.3.0 is e16c34f8, 0.4.0 is 5b9c50d9, and 0.5.0 is cb1196576. Every change in [0.2.0](changes-in-0.2.0.md), [0.3.0](changes-in-0.3.0.md) and [0.4.0](changes-in-0.4.0.md) is listed.
+- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, 0.3.0 is e16c34f8, 0.4.0 is 5b9c50d9, 0.5.0 is cb1196576, and 0.6.0 is f71901b58. Every change in [0.2.0](changes-in-0.2.0.md), [0.3.0](changes-in-0.3.0.md) and [0.4.0](changes-in-0.4.0.md) is listed.
 - The [glossary](../docs/glossary.md) explains the terms, and [Marrowgate](../examples/marrowgate/README.md) the workloads: the main job,
   the full and the standard load, the audit and the back office.
 - On the pages about the store and the operators, *the leader* is a shard's leader and *a follower* is one of its two other replicas. A
@@ -53,6 +53,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Bounding epochs in a backlog](backlogs.md) | Each epoch has a budget of events, and sources once advanced together by record time. |
 | [Sources meet by arrival](sources-meet-by-arrival.md) | A view over several sources is served only at offsets that the leader saw together. |
 | [Pacing a backlog by cuts](pacing-by-cuts.md) | Epochs in a backlog end exactly on those offsets. |
+| [Statements that join sources](statements-in-step.md) | Each commit says how far each source has arrived, and a statement compares those that it reads. |
+| [A failure that repeats always removes something](failures-that-repeat.md) | Each failed generation shrinks the work, until only the culprit is set aside. |
 
 ## Coordinators and the network
 
@@ -94,6 +96,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Many machines](runs/many-machines.md) | 64 and 1,000 workers, and ten times the load. All targets but one are missed. |
 | [Uneven workers](uneven-workers.md) | Loaded links name nobody, the bound for a hot shard rises slowly, and why slow readers still set the pace. |
 | [Starved machines](starved-machines.md) | Among many, a machine that is short of CPU time leads nothing and keeps its copies. |
+| [Repair never waits for a commit](rescue.md) | A worker that is stuck counts as down while nothing commits. |
 
 ## Storage
 
@@ -180,6 +183,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [DDL together with writes](atomic-ddl.md) | New relations stay hidden until the commit record of their transaction's writes publishes them. |
 | [Transactions without `BEGIN`](implicit-transactions.md) | A query string or a pipeline is one transaction, and commits early only if nothing but queries remains. |
 | [Cursors and `RETURNING`](cursors-and-returning.md) | How they, `CREATE TABLE AS` and comments fit sessions and epochs. |
+| [One judge of a transaction's rights](one-judge-of-a-transaction.md) | Rights go by the newest catalog, with the transaction's steps run again on it. |
 
 ## Input
 
@@ -209,6 +213,11 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [A backfill across a changed unit or encoding](changed-reading-options.md) | It is refused, until the user declares the change a correction. |
 | [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |
 | [PostgreSQL as a source](postgres-as-a-source.md) | One slot feeds all tables, and readers get the rows from before a transaction that is half applied. |
+| [One state for a source](source-states.md) | One function says whether a source goes on by itself. |
+| [One rule for names that views read](names-that-views-read.md) | A source stops when a schema lacks a name that its views read and another version has. |
+| [Rows that a snapshot lacks](rows-that-a-snapshot-lacks.md) | They are unknown once Debezium's later snapshot has ended. |
+| [Skipping is logged](skipping-is-logged.md) | No reader chooses to leave a file out. |
+| [Telling a compaction from new rows](compacted-files.md) | A file that has just the rows of others is refused. |
 
 ## Serving queries
 
@@ -244,6 +253,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Distinct values in memory](distinct-values-in-memory.md) | How many fit in a query before it spills, and why a test asks for fewer than it did. |
 | [One pool of memory](memory-pool.md) | A node's heap is a tree of pools with floors and limits, which the platform hands down. |
 | [A deaf gateway, many pins and a full disk](holding-the-cluster-back.md) | Each has a bound, so that commits go on. |
+| [One copy of a large catalog](shared-catalogs.md) | Messages share its bytes, and a node's roles its parts. |
+| [What bounds a sink's backlog](sink-backlogs.md) | A keyed sink folds its backlog, and none that sends is given up. |
 
 ## Running a cluster
 
@@ -262,6 +273,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [The launcher](launcher.md) | Each version of the sources is built in its own copy, and a node's size picks its JVM options. |
 | [Warming up](warm-up.md) | A new cluster's nodes compile their code on a scratch cluster before they serve. |
 | [The first epoch on busy CPUs](first-epoch-on-busy-cpus.md) | Loops inherit no low priority, and a decoder's classes load before the first event. |
+| [Prior versions in backups](prior-versions-in-backups.md) | A backup keeps the rows that a half-applied source serves. |
 
 ## Checking
 
@@ -290,6 +302,9 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Running the tests side by side](tests-side-by-side.md) | One runner plans all modules' classes by their recorded costs, and timed tests get CPUs of their own. |
 | [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |
 | [Reading the specifications](reading-the-specifications.md) | The code was read against Kafka, MicroRaft and PostgreSQL, and the page lists each mismatch. |
+| Testers' reports after 0.6.0, on [the record](runs/tested-record.md), [clients](runs/tested-clients.md), [the operator's tools](runs/tested-operators-tools.md), [sources](runs/tested-sources.md), [transactions](runs/tested-transactions-and-rights.md), [the cluster](runs/tested-cluster.md), [PostgreSQL](runs/tested-postgres-and-backups.md), [files](runs/tested-files-archives-and-mirrors.md), [sinks](runs/tested-sinks.md), [decoders](runs/tested-decoders.md) | Each found bugs, most of them at the edges of the newest fixes. |
+| [A second reading of the tests that changed after 0.6.0](runs/second-reading-after-0.6.0.md) | Which changed tests are as strict as before, and which were restored. |
+| [The manual against the code, after 0.6.0](runs/manual-after-0.6.0.md) | The verdict on each contradiction, and on each promise that had fallen out. |
 
 ## Measuring
 
@@ -314,3 +329,4 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Release 0.1.0: the main job and queries](runs/release-0.1.0.md) | It held the full load for 15 minutes on one machine, and did not keep up on another. |
 | [Release 0.1.0: the store](runs/release-0.1.0-storage.md) | It held pins at the standard load, and state of ten times its memory. |
 | [Release 0.1.0: scaling, failures and membership](runs/cluster-0.1.0.md) | It scaled in line up to 64 workers, and ran with 1,000. |
+| [The main job after the first fixes of 0.6.0](runs/main-job-after-0.6.0.md) | They add no CPU time that stands out. |

@@ -13,3 +13,5 @@
 **Tests.** `SkewTest.aStoppedSourcesOwnViewIsServedOnlyAfterAPause`, and `SourcesInStepTest.aStoppedSourceFailsItsViewsAndNothingElse`, which runs the advised statement.
 
 **Cost.** One bad event holds up its views until an operator acts.
+
+**Left.** A source that waits for a blocked view shows as `stopped`, but its other views are still served. That was read, and not run.

@@ -482,3 +482,158 @@ Further work on older bugs is on their pages above.
 - [Events in the tiered storage of Kafka 3.6 and 3.7 were never read](tiered-storage.md)
 - [Sinks and backups met the limits of managed services](limits-of-managed-services.md)
 - [Sixteen Avro sources used up a registry's quota](registry-quota.md)
+
+## Found in release 0.6.0, and in its fixes
+
+- [N1: a `DROP` after `RETURNING` erased others' confirmed writes](N1-returning-then-drop.md)
+- [N2: a swap by `RENAME` left confirmed writes in the old table](N2-swap-by-rename.md)
+- [N3: a backup lacked the rows that a half-applied source served](N3-backup-lacks-the-served-rows.md)
+- [N4: one worker's clock deleted an archive's files](N4-one-clock-deletes-the-archive.md)
+- [N5: a replacement through a view lost a deleted file's rows](N5-replacement-through-a-view-without-a-file.md)
+- [N6: dropping a sink discarded its last changes](N6-drop-discarded-unsent-changes.md)
+- [N7: a sink was given up as its wait ended](N7-sink-that-waited-was-given-up.md)
+- [N8: a keyed sink's backlog was deleted](N8-keyed-backlog-was-deleted.md)
+- [N9: a backfill from the archive went by the registry](N9-backfill-goes-by-the-registry.md)
+- [N10: the statement in a stop's error named the source as it was](N10-advice-names-a-namesake.md)
+- [N11: a source made from SHOW CREATE rejected good events](N11-copy-takes-over-rejected-offsets.md)
+- [N12: `CASCADE` destroyed another team's totals](N12-cascade-destroys-totals.md)
+- [N13: a freeze of all nodes made a partition idle](N13-freeze-makes-idle.md)
+- [N14: a new file with the contents of one that had gone never counted](N14-new-file-passes-for-a-move.md)
+- [N15: --lost-workers held at every start](N15-lost-workers-left-in.md)
+- [N16: a dropped source's slot could stay for ever](N16-slot-of-a-dropped-source.md)
+- [N17: by default, one bad value dropped its event from every view](N17-bad-value-drops-the-sale.md)
+- [N18: the views of a stopped source were served without limit](N18-stopped-source-served.md)
+- [N19: a paused source was exempt from being in step](N19-paused-source-exempt.md)
+- [N20: a query or a plain view showed two sources far apart](N20-query-joins-sources.md)
+- [N21: a compaction of Parquet files counted rows twice](N21-compaction-counts-twice.md)
+- [N22: accepting one gap turned the comparison of keys off for good](N22-comparison-off-for-good.md)
+- [N23, in Kafka: a field that was renamed upstream became NULL](N23-field-gone-from-kafka.md)
+- [N23: a new snapshot made a renamed column NULL](N23-renamed-postgres-column.md)
+- [N24: a PostgreSQL source fell back to plain text, and checked no certificate](N24-unverified-postgres.md)
+- [N25: a table was followed although another had taken its name](N25-swapped-postgres-table.md)
+- [N26: a stopped sink's advice counted revenue twice](N26-second-snapshot-on-a-used-topic.md)
+- [N27: "what is left" of an upsert source had deleted rows](N27-what-is-left-of-an-upsert-source.md)
+- [N28: sound files were left out of a view in silence](N28-files-left-out-in-silence.md)
+- [N29: `live.orders.id` meant a nearer alias `orders`](N29-alias-takes-a-name-with-a-schema.md)
+- [N30 and R170: the text shown for a view meant something else](N30-shown-view-compares-a-table-with-itself.md)
+- [N31: `CREATE TABLE AS` made an empty table](N31-empty-create-table-as.md)
+- [N32: views of files counted as fresh while their store was away](N32-files-always-fresh.md)
+- [N33: a lock passed on before its last holder's write showed](N33-lock-passes-on-early.md)
+- [N34: a lock had two holders after `set_coordinators`](N34-two-holders-after-set-coordinators.md)
+- [N35: a column that was renamed during `CREATE TABLE` was NULL](N35-column-renamed-during-create.md)
+- [N36: a backfill passed over archived events of a compacted topic](N36-archive-of-a-thinned-topic.md)
+- [N37: old and new views differed after a column of files was widened](N37-widened-column-of-files.md)
+- [N38: a restored copy stopped at events that were archived](N38-copy-stops-at-archived-events.md)
+- [N39: a record whose key and value differ left the old row served](N39-key-and-value-differ.md)
+- [N40: a restored sink and its original both wrote the topic](N40-restored-sink-beside-its-original.md)
+- [N41: a fetched large value was wrong](N41-fetched-values.md)
+- [N42: waits returned before their rows showed](N42-waits-return-early.md)
+- [N43: a widened `varchar` lost its last spaces](N43-widened-varchar.md)
+- [N44: `tidemark.source_offsets` ran ahead of the rows](N44-offsets-ahead-of-rows.md)
+- [N45: a sink took a key that two groups share](N45-sink-key-that-two-groups-share.md)
+- [N46: a built-in function hid a user's, and EXECUTE kept a number's spelling](N46-built-in-function-and-execute.md)
+- [N47: after DDL in a transaction, lost rights still worked](N47-ddl-keeps-lost-rights.md)
+- [N48: errors quoted hidden values](N48-errors-quote-hidden-values.md)
+- [N49: views that filter by `pg_has_role` ignored `REVOKE`](N49-has-role-ignores-revoke.md)
+- [N50: a view's old text got its new owner's rights](N50-old-text-new-owner.md)
+- [N51: a user could push her own rows out of the audit log](N51-user-flushes-audit-log.md)
+- [N52: a write saw all roles, and a replacement did not pause a sink](N52-catalog-in-writes-and-forbidden-sinks.md)
+- [N53: an index before ADD COLUMN stopped every commit](N53-index-then-add-column.md)
+- [N54: a stopped source's table failed every epoch](N54-stopped-source-ends-commits.md)
+- [N55: one large value in PostgreSQL ended node after node](N55-large-postgres-value.md)
+- [N56: cleaning a logged window's log killed nodes](N56-cleaning-a-log.md)
+- [N57: comments killed nodes](N57-comments.md)
+- [N58: many users killed nodes](N58-many-users.md)
+- [N59: many Parquet files killed nodes](N59-many-files-kill-nodes.md)
+- [N60: S3 clients leaked threads](N60-s3-clients-leak-threads.md)
+- [N61: a hung disk beside a dead worker stopped commits](N61-hung-disk-beside-a-dead-worker.md)
+- [N62: a hung disk after a healed cut stopped three nodes](N62-hung-disk-after-a-healed-cut.md)
+- [N63: a worker that returned beside a deaf one never caught up](N63-returning-beside-a-deaf-worker.md)
+- [N65: a node whose disk hung ran out of heap](N65-hung-disk-fills-the-heap.md)
+- [N66: a new snapshot hung or repeated for ever, and so did a changed `ltree` key](N66-snapshot-hangs.md)
+- [N67: a build waited without end for a source that could not go on](N67-build-waits-in-vain.md)
+- [N68: the one command refused a folder without `identity`](N68-folder-without-identity.md)
+- [N70: with a synchronous standby, the tables trailed by seconds](N70-synchronous-standby.md)
+- [N71: an open transaction made a source seem stale, and many enums made it so](N71-current-source-seems-stale.md)
+- [N72: a pin inside a half-applied transaction could never read some views](N72-pin-inside-a-transaction.md)
+- [N75: ordinary Parquet files were refused](N75-ordinary-files-are-refused.md)
+- [N76: backfills were refused needlessly](N76-needless-refusals-of-backfills.md)
+- [N78: dbt failed on sources that were unchanged, or that ALTER could change](N78-dbt-refuses-sources.md)
+- [N79: a backup never freed its own full folder](N79-full-backup-folder.md)
+- [N85: dbt's full refresh dropped totals that it must keep, and views that it could not build](N85-dbt-refresh-drops-totals.md)
+- [N86: the advised snapshot after a wider column failed half way](N86-widened-postgres-column.md)
+- [N87 and N133: an exact mirror was refused for good](N87-quiet-partition-bars-a-mirror.md)
+- [N88: options outlived their dbt model, and a refresh put a new sink on an old topic](N88-dbt-keeps-removed-options.md)
+- [N89: a portal's names were looked up at its first Execute](N89-portal-takes-the-last-path.md)
+- [N90: a mirror's record times moved revenue to another day](N90-mirror-with-other-times.md)
+- [N91: half of a running job's files was loaded](N91-staging-folder-without-files.md)
+- [N92: a failed export left only its `_SUCCESS`](N92-lost-reply-of-an-export.md)
+- [N93: a file that was uploaded again dropped out of backfills](N93-file-written-again.md)
+- [N94: look-ups of composite keys killed nodes](N94-composite-keys.md)
+- [N95: a copied source killed each leader at its failover](N95-copied-source-kills-leaders.md)
+- [N96: adding a pod restarted the others](N96-adding-a-pod.md)
+- [N98: sound files were called damaged after a restore](N98-sound-files-are-called-damaged.md)
+- [N99: `FETCH` with a row limit closed its cursor](N99-fetch-with-a-limit.md)
+- [N101: a backup began anew below an unmounted folder](N101-backup-below-an-unmounted-folder.md)
+- [N110: a transaction gave a view's name to another relation](N110-unchanged-replacement-shifts-ids.md)
+- [N111: a new NOT NULL column broke CREATE SINK on older views](N111-sink-after-a-new-not-null-column.md)
+- [N112: a refused replacement was in the way of the next transaction](N112-refused-replacement-in-the-way.md)
+- [N120: a second snapshot left deleted rows](N120-second-snapshot-left-deleted-rows.md)
+- [N121: one lost broker ended a sink to a replicated topic](N121-progress-topic-with-one-replica.md)
+- [N122: a renamed inner field became NULL](N122-renamed-inner-field.md)
+- [N123: a flattened interval was read as seconds](N123-flattened-interval-read-as-seconds.md)
+- [N124: shifted keys lost rows](N124-shifted-keys-lost-rows.md)
+- [N130: a plain `RESUME` followed an older copy of PostgreSQL](N130-resume-follows-an-older-copy.md)
+- [N131: `max_staleness` passed old rows after a failover](N131-staleness-after-a-failover.md)
+- [N132: `wait_for_lsn` returned at once after a failover](N132-wait-after-a-failover.md)
+- [N134: a large transaction on a short disk made all its source's reads hang](N134-transaction-on-a-short-disk.md)
+- [N135: an older copy passed just after a new snapshot](N135-older-copy-after-a-snapshot.md)
+- [N140: a write landed long after its `REVOKE`](N140-write-lands-after-revoke.md)
+- [N141: a demoted administrator's commit made a superuser](N141-demoted-administrators-commit.md)
+- [N142: a cursor outlasted a role of its login](N142-cursor-outlasts-logins-role.md)
+- [N143: a cursor's error quoted a row that had been hidden since](N143-cursor-quotes-hidden-row.md)
+- [N144: a portal took the time zone and role of its first Execute](N144-portal-takes-later-zone.md)
+- [N145: a `FETCH` took rows of a suspended one](N145-fetch-beside-suspended-one.md)
+- [N146: failures pushed a user's recent changes out of the audit log](N146-failures-flush-audit-log.md)
+- [N147: a replacement cut another team's totals off from their source](N147-replacement-cuts-off-totals.md)
+- [N148: a query beside a swap was denied even to the owner](N148-read-beside-swap-denied.md)
+- [N150: a field went unseen while the registry failed](N150-field-goes-while-the-registry-fails.md)
+- [N151: the rename of a source's only column went unseen](N151-only-column-is-renamed.md)
+- [N152: a later view of a renamed field got NULL](N152-later-view-of-a-renamed-field.md)
+- [N153: healthy files failed `max_staleness`](N153-healthy-files-fail-max-staleness.md)
+- [N154: the advice at a missing field did not go on](N154-advice-about-a-missing-field.md)
+- [N155: a key's second lost delete went unseen](N155-second-lost-delete-of-a-key.md)
+- [N156: a source made from SHOW CREATE read earlier events in the later unit](N156-copy-misreads-an-earlier-unit.md)
+- [N157: after the upgrade, dbt failed on each Kafka source](N157-dbt-fails-on-upgraded-sources.md)
+- [N160: grants on all tables killed nodes](N160-grants-on-all-tables.md)
+- [N161: a long DELETE was compiled inside the epoch](N161-long-delete.md)
+- [N162: one costly UPDATE stopped all commits](N162-one-costly-row.md)
+- [N163: compiled patterns were charged to nobody](N163-compiled-patterns.md)
+- [N164: an accepted catalog killed nodes at a restart](N164-large-catalog-at-a-restart.md)
+- [N165: --lost-workers held while its coordinator ran](N165-lost-workers-while-running.md)
+- [N190: a `regclass` keeps an old name](N190-regclass-keeps-an-old-name.md)
+- [N191: long rows within the limit stopped a PostgreSQL source](N191-long-rows-stop-a-postgres-source.md)
+- [N200: a fetched value that did not fit hung its source](N200-fetched-value-hangs-the-reader.md)
+- [N201: a padded column passed for text](N201-padded-column-passes-for-text.md)
+- [N202: a view under a renamed table's name stopped its source](N202-view-under-a-renamed-table.md)
+- [N203: a source that moved left its slot behind](N203-slot-of-a-moved-source.md)
+- [N204: a row within the limit stopped its source for memory](N204-row-within-the-limit.md)
+- [N210: the advice for a compaction emptied closed windows](N210-advice-empties-closed-windows.md)
+- [N211: a rewrite in files of equal size counted twice](N211-rewrite-of-equal-size-counts-twice.md)
+- [N212: a new order was refused as a compaction](N212-new-order-taken-for-a-compaction.md)
+- [N213: skipping one input let a compaction in](N213-skipping-one-input-lets-a-compaction-in.md)
+- [N214: a compaction into many parts counted twice](N214-compaction-into-many-parts-counts-twice.md)
+- [N215: the advice to widen an added column failed](N215-advice-to-widen-fails.md)
+- [N216: a refused compaction was read after a restart](N216-refused-compaction-read-after-a-restart.md)
+- [N217: a reworded schema barred backfills](N217-reworded-schema-bars-backfills.md)
+- [N218: a compaction that 0.6.0 had listed went on counting twice](N218-listed-compaction-counts-twice.md)
+- [N220: a handover left out the rows that its transaction changed](N220-handover-left-changed-rows-out.md)
+- [N221: a handover changed the bytes of the keys](N221-handover-changed-the-keys.md)
+- [N222: the advice for an overflow under a sink led nowhere](N222-overflow-under-a-sink.md)
+- [N223: a restored sink took its predecessor for a successor](N223-restored-successor-not-resumed.md)
+- [R26: a second restore refused a sound sink](R26-second-restore-refused-a-sound-sink.md)
+- [R117: a restored copy forgot that it had compared its archive](R117-copy-forgets-what-it-compared.md)
+- [R120: `public."shop.items"` kept `shop.items` from being created](R120-dotted-name-takes-another-schemas.md)
+- [R130: files that had ended kept a union's windows open](R130-files-keep-windows-open.md)
+- [R143: three needless refusals of a PostgreSQL source](R143-needless-postgres-stops.md)
+- [R171: skipped rows were served after the statement had returned](R171-skipped-rows-are-served.md)
