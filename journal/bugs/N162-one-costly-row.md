@@ -6,11 +6,11 @@
 
 **Cause.** A write's time was looked at only between runs of rows. Functions ask a `WorkLimit` within a row, but the lane had set none.
 
-**Fix.** All resolving runs under a limit of CPU time, so a pause refuses nothing. After 250 ms an `UPDATE` or `DELETE` moves to the gateway, and an upsert becomes a staged write. A staged upsert has no slower form, and gets `54000` after 1 s for one run of rows. With `RETURNING` the gateway computes it.
+**Fix.** All resolving runs under a limit of CPU time, so a pause refuses nothing. After 250 ms an `UPDATE` or `DELETE` moves to the gateway, and an upsert becomes a staged write. A staged upsert has no slower form, and gets `54000` after 1 s for one row ([N252](N252-cheap-rows-first.md)). With `RETURNING` the gateway computes it.
 
 The same mistake was in two more places:
 - The defaults of `ADD COLUMN` held a gateway's thread for 7 s. They and those of `COPY` now get 1 s.
-- A view's formulas ran without the lane's meter while rows were sent, so only their end could report them. They now ask it, stop once their epoch is given up, and fail their view after 10 s for one batch.
+- A view's formulas ran without the lane's meter while rows were sent, so only their end could report them. They now ask it, stop once their epoch is given up, and fail their view after 10 s for each row of a batch ([N253](N253-view-of-many-small-rows.md)).
 
 **Test.** `StagedWritesTest` (the three on costly rows and bounds), `TransactionTest.aCostlyDefaultDoesNotHoldTheSessionsThread` and `CostlyFormulaTest`.
 

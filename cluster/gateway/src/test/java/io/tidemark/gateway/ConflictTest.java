@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
@@ -7,12 +8,15 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +140,21 @@ class ConflictTest extends GatewayFixture {
             + " ON CONFLICT (n) DO UPDATE SET label = excluded.label";
     assertThat(whileUnderWay(append, () -> other.query(append))).startsWith("INSERT 0 1");
     assertThat(client.value(READ)).isEqualTo("a++");
+  }
+
+  @Test
+  void aLongLoneUpsertReservesItsTableAfterAConflict() throws Exception {
+    String append =
+        "INSERT INTO notes VALUES (1, '') ON CONFLICT (n) DO UPDATE SET label = CASE %s END"
+            .formatted(
+                IntStream.range(0, 1500)
+                    .mapToObj("WHEN notes.n = %d THEN notes.label || '+'"::formatted)
+                    .collect(Collectors.joining(" ")));
+    cluster.writes.clear();
+    assertThat(whileUnderWay(append, () -> other.query(SAVE.formatted(1, "b"))))
+        .startsWith("INSERT 0 1");
+    assertThat(cluster.writes).as("the reservation").anyMatch(not(Transaction::carriesItsRows));
+    assertThat(client.value(READ)).isEqualTo("b+");
   }
 
   @Test

@@ -314,6 +314,33 @@ class StagedWritesTest {
   }
 
   @Test
+  void aLongUpsertConflictsOverARowThatItsConditionHasSkipped() {
+    loadKeyed(2);
+    String swap =
+        "INSERT INTO keyed VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET n = %d WHERE keyed.n = %d AND NOT (%s)";
+    String barred = terms(1000, " OR ", "(keyed.id = %d AND keyed.n < 0)");
+    commit(client.request("UPDATE keyed SET n = id"));
+    byte[] late = client.request(swap.formatted(1, 2, barred));
+    assertThat(send(client.request(swap.formatted(2, 1, barred))).number()).isOne();
+    assertThat(failureOf(() -> send(late))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(send(client.request(swap.formatted(1, 2, barred))).number()).isEqualTo(2);
+    assertHolds("keyed", "2|2");
+  }
+
+  @Test
+  void anUpsertGoesRowByRowIfARunOfThemTakesTooLong() {
+    loadKeyed(60);
+    String sql =
+        "INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 60) i ON CONFLICT (id) DO UPDATE SET n = "
+            + terms(20, " + ", "(keyed.n::text ~ '^%d')::int");
+    stepMillis = 2;
+    slowness = Duration.ofMillis(20);
+    assertThat(commit(client.request(sql)).number()).isEqualTo(60);
+    slowness = Duration.ZERO;
+    assertHolds("keyed", "60|60");
+  }
+
+  @Test
   void anUpsertWithOneCostlyRowIsRefusedUnlessItReturnsRows() {
     loadKeyed(10);
     String sql =

@@ -160,7 +160,7 @@ final class LoneWrite implements Execution {
             && columns == null
             && catalog.get(write.table()) instanceof Relation.Table table
             && !table.primaryKey().isEmpty();
-    if (scans && conflicts > 0 && reserved == null) {
+    if (conflicts > 0 && reserved == null && (scans || Transaction.mergesAtGateway(write))) {
       return reserve(write, (Relation.Table) catalog.get(write.table()));
     }
     QueryContext context =

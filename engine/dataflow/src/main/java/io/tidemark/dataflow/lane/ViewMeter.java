@@ -31,8 +31,8 @@ final class ViewMeter implements WorkLimit {
   private static final long SAMPLE_NANOS = 1_000_000;
   private static final int QUESTIONS_PER_LOOK = 256;
 
-  /** No pacing makes one row cheaper, so formulas that take this long for one batch are stopped. */
-  private static final Duration LONGEST_BATCH = Duration.ofSeconds(10);
+  /** No pacing makes one row cheaper, so formulas that take this long for each row are stopped. */
+  private static final Duration LONGEST_ROW = Duration.ofSeconds(10);
 
   private static final long NO_BATCH = Long.MIN_VALUE;
 
@@ -61,6 +61,9 @@ final class ViewMeter implements WorkLimit {
   /** The work on the batch that is being sent, or far below zero. */
   private long batchNanos = NO_BATCH;
 
+  /** How many rows formulas have been given in that time. */
+  private long batchRows;
+
   ViewMeter(
       LongSupplier clockNanos,
       Function<RelationId, HeapGuard.Account> accounts,
@@ -86,12 +89,20 @@ final class ViewMeter implements WorkLimit {
   /** Does the charged task's work on one batch, and fails its view if its formulas never end. */
   <T> T overBatch(Supplier<T> work) {
     long outer = batchNanos;
+    long outerRows = batchRows;
     batchNanos = 0;
+    batchRows = 0;
     try {
       return over(work);
     } finally {
       batchNanos = outer;
+      batchRows = outerRows;
     }
+  }
+
+  /** Gives formulas the time for so many more rows. They work by column, so no one row is timed. */
+  void allowFor(int rows) {
+    batchRows += rows;
   }
 
   /** Never says so. Formulas ask between their rows, which lets a step of seconds be reported. */
@@ -102,11 +113,10 @@ final class ViewMeter implements WorkLimit {
       if (now - sinceNanos > EpochScheduler.SLICE_NANOS) {
         batchNanos += countUpTo(now);
       }
-      if (current != null && batchNanos > LONGEST_BATCH.toNanos()) {
+      if (current != null && batchNanos / Math.max(1, batchRows) > LONGEST_ROW.toNanos()) {
         throw ViewFailure.because(
             current.culprit(),
-            "its expressions take more than %d s for one batch of rows"
-                .formatted(LONGEST_BATCH.toSeconds()));
+            "its expressions take more than %d s for one row".formatted(LONGEST_ROW.toSeconds()));
       }
     }
     return false;

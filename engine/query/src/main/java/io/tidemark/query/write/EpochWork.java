@@ -8,6 +8,7 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.WorkLimit;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,15 +44,23 @@ final class EpochWork {
     return within(admission.timer(USUAL_TIME), MeteredReader.TooLong::new, work);
   }
 
-  /** Resolves the next few rows of a staged write, which has no slower form. */
-  static <T> T lastTry(WriteAdmission admission, Supplier<T> work) {
-    return within(admission.timer(LONGEST_TIME), EpochWork::tooCostly, work);
+  /**
+   * Resolves the next few rows of a staged write, whose only slower form is row by row.
+   *
+   * @param work takes the most rows that it may evaluate at once
+   */
+  static <T> T inRuns(WriteAdmission admission, IntFunction<T> work) {
+    try {
+      return firstTry(admission, () -> work.apply(EvaluationSlices.MAX_ROWS));
+    } catch (MeteredReader.TooLong _) {
+      return within(admission.timer(LONGEST_TIME), EpochWork::tooCostly, () -> work.apply(1));
+    }
   }
 
   private static SqlException tooCostly() {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "the expressions of ON CONFLICT take more than %d s for a few rows, and the write had no effect; add RETURNING, with which they may take longer"
+        "the expressions of ON CONFLICT take more than %d s for one row, and the write had no effect; add RETURNING, with which they may take longer"
             .formatted(LONGEST_TIME.toSeconds()));
   }
 

@@ -9,10 +9,11 @@ import java.util.function.LongSupplier;
  * make long values, and an expression can only be stopped between two runs.
  */
 final class EvaluationSlices {
-  private static final int MAX_ROWS = 32;
+  static final int MAX_ROWS = 32;
 
   private final LongSupplier clockNanos;
   private final long limitNanos;
+  private final int maxRows;
   private long spentNanos;
   private int rows = 1;
 
@@ -22,6 +23,11 @@ final class EvaluationSlices {
   }
 
   EvaluationSlices(LongSupplier clockNanos, Duration limit) {
+    this(clockNanos, limit, MAX_ROWS);
+  }
+
+  EvaluationSlices(LongSupplier clockNanos, Duration limit, int maxRows) {
+    this.maxRows = maxRows;
     this.clockNanos = clockNanos;
     limitNanos = limit.toNanos();
   }
@@ -36,7 +42,7 @@ final class EvaluationSlices {
     int at = from;
     while (at < to && spentNanos <= limitNanos && hasRoom.getAsBoolean()) {
       int end = Math.min(to, at + rows);
-      rows = Math.min(MAX_ROWS, 2 * rows);
+      rows = Math.min(maxRows, 2 * rows);
       long startNanos = clockNanos.getAsLong();
       run.accept(at, end);
       spentNanos += clockNanos.getAsLong() - startNanos;

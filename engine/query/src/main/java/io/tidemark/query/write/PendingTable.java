@@ -138,16 +138,16 @@ final class PendingTable {
    * Returns what its writes rely on.
    *
    * @param id the one that the table has at the commit
-   * @param givenUp whether the transaction's DDL relies on all of its rows
+   * @param unchanged whether the transaction relies on all of its rows
    */
-  WritePreconditions.Term term(RelationId id, boolean givenUp) {
+  WritePreconditions.Term term(RelationId id, boolean unchanged) {
     TablesRead.Reading reading = reads.all().get(table.id());
     return new WritePreconditions.Term(
         id,
         committedName,
         reading == null ? Long.MAX_VALUE : reading.epoch(),
         reading != null && !truncates,
-        givenUp || (reading != null && truncates));
+        unchanged || (reading != null && truncates));
   }
 
   /** Notes that a statement looks at the stored rows, of which a TRUNCATE has left none. */

@@ -1,5 +1,7 @@
 package io.tidemark.query.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -34,8 +36,8 @@ public final class PendingWrites implements Transaction {
 
   private final TablesRead reads;
 
-  /** The tables that the transaction has read, and that its DDL then gives up. */
-  private final SortedMap<RelationId, WritePreconditions.Term> givenUp = new TreeMap<>();
+  /** The tables that it has read and that must not change, as when its DDL gives them up. */
+  private final SortedMap<RelationId, WritePreconditions.Term> unchanged = new TreeMap<>();
 
   public PendingWrites(LongConsumer memory, Upload upload, TablesRead reads) {
     this.reads = reads;
@@ -56,9 +58,11 @@ public final class PendingWrites implements Transaction {
         run -> {
           PendingWrites writes = new PendingWrites(memory, upload, new TablesRead());
           if (write instanceof Statement.Insert insert) {
-            // A long clause runs here, as it does in a larger transaction.
-            if (insert.onConflict() == null || !EpochWork.isTooLong(insert.onConflict())) {
+            if (!Transaction.mergesAtGateway(insert)) {
               writes.begin(insert.table(), catalog, TableWrites.Mode.ONE_STATEMENT);
+            } else if (!requireNonNull(insert.onConflict()).alwaysWrites()) {
+              // The rows that fail its WHERE are not sent, so the shard cannot check them.
+              writes.relyOnAllRows(catalog.get(insert.table()), context.epoch());
             }
             return writes
                 .insertQuery(insert, catalog, context, run, null)
@@ -164,10 +168,14 @@ public final class PendingWrites implements Transaction {
                   .filter(kept ->
                       !reading.mayBeCopied() || kept.qualifiedName().equals(table.qualifiedName()))
                   .isEmpty()) {
-            givenUp.put(
-                id, new WritePreconditions.Term(id, table.name(), reading.epoch(), false, true));
+            relyOnAllRows(table, reading.epoch());
           }
         });
+  }
+
+  private void relyOnAllRows(Relation table, long sinceEpoch) {
+    unchanged.put(
+        table.id(), new WritePreconditions.Term(table.id(), table.name(), sinceEpoch, false, true));
   }
 
   @Override
@@ -181,7 +189,7 @@ public final class PendingWrites implements Transaction {
 
   @Override
   public boolean isEmpty() {
-    return givenUp.isEmpty() && tables.values().stream().allMatch(PendingTable::isEmpty);
+    return unchanged.isEmpty() && tables.values().stream().allMatch(PendingTable::isEmpty);
   }
 
   @Override
@@ -218,8 +226,8 @@ public final class PendingWrites implements Transaction {
   }
 
   private WritePreconditions terms() {
-    SortedMap<RelationId, WritePreconditions.Term> byTable = new TreeMap<>(givenUp);
-    tables.forEach((id, table) -> byTable.put(id, table.term(id, givenUp.containsKey(id))));
+    SortedMap<RelationId, WritePreconditions.Term> byTable = new TreeMap<>(unchanged);
+    tables.forEach((id, table) -> byTable.put(id, table.term(id, unchanged.containsKey(id))));
     return new WritePreconditions(List.copyOf(byTable.values()));
   }
 

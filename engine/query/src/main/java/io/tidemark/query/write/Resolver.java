@@ -55,7 +55,7 @@ record Resolver(
       return new Resolved(
           new TableChange(table, all, writes.change().added()), WrittenKeys.hashes(table, all));
     }
-    Part part = partOf(writes, 0);
+    Part part = partOf(writes, 0, EvaluationSlices.MAX_ROWS);
     if (part.mergedRows < writes.proposedRows()) {
       throw new MeteredReader.TooLong();
     }
@@ -63,7 +63,7 @@ record Resolver(
   }
 
   /** Resolves writes that do not truncate, and whose first proposed rows have been merged. */
-  Part partOf(TableWrites writes, long mergedRows) {
+  Part partOf(TableWrites writes, long mergedRows, int rowsPerRun) {
     TableChange change = writes.change();
     Relation.Table table = change.table();
     WritePreconditions.Term term = terms.of(table.id());
@@ -87,7 +87,7 @@ record Resolver(
         new Merge(
             table,
             keys -> constraints.get(target.shard(), keys),
-            new EvaluationSlices(admission::elapsedNanos, STATEMENT_TIME),
+            new EvaluationSlices(admission::elapsedNanos, STATEMENT_TIME, rowsPerRun),
             MAX_EDITED_BYTES);
     long merged =
         merge.apply(

@@ -282,7 +282,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     }
     Resolver resolver = new Resolver(target, admission, write.terms, _ -> table);
     Resolver.Part part =
-        EpochWork.lastTry(admission, () -> resolver.partOf(writes, write.mergedRows));
+        EpochWork.inRuns(admission, rows -> resolver.partOf(writes, write.mergedRows, rows));
     boolean isLast = part.mergedRows() == writes.proposedRows();
     write.mergedRows = isLast ? 0 : part.mergedRows();
     part.resolved().change().checkUnique(target.shard());

@@ -58,6 +58,13 @@ public interface Transaction {
     return PendingWrites.requestFor(write, catalog, context, executor, memory, upload);
   }
 
+  /** Returns whether {@link #autocommit} runs an upsert at its epoch, since its clause is long. */
+  static boolean mergesAtGateway(Statement.Write write) {
+    return write instanceof Statement.Insert insert
+        && insert.onConflict() != null
+        && EpochWork.isTooLong(insert.onConflict());
+  }
+
   /**
    * Returns whether a result says that an UPDATE or DELETE was too long for an epoch, and has not
    * run.

@@ -27,7 +27,7 @@ record WritePreconditions(List<Term> all) {
    * @param name the one that it must still have, or null if the transaction has created it
    * @param sinceEpoch the first at which the transaction has seen its rows
    * @param upsertsFollowReads whether upserts, too, conflict with what was written since
-   * @param unchanged whether any write since is a conflict, since all of its rows are given up
+   * @param unchanged whether any write since is a conflict, since it relies on all of the rows
    */
   record Term(
       RelationId table,
