@@ -141,6 +141,7 @@ final class ListRevision {
             fresh.stream()
                 .map(FileInspector.Finding::file)
                 .filter(file -> !distinct.has(file.name()))
+                .filter(file -> !followsLoss(file, formerly.get(file.name()), left))
                 .filter(file -> !mayHaveLike.test(file) || needsVerdict(file, alike, twins))
                 .toList(),
             presentFiles());
@@ -182,10 +183,19 @@ final class ListRevision {
               alike.stream()
                   .filter(i -> i > index && files.get(i).name().equals(file.name()))
                   .toList())
-          .filter(origin -> !origin.isVoid() && !distinct.has(origin.name()))
+          // A refused copy takes the entry of its original once that goes.
+          .filter(origin -> !origin.isVoid() && origin.isRivalOf(file))
+          .filter(origin -> !distinct.has(origin.name()))
           .findFirst()
           .ifPresent(origin -> refuse(asCompaction(file, origin.object())));
     }
+  }
+
+  /** Such a file is refused anyway, so it must not keep out another that has some of its rows. */
+  private boolean followsLoss(FoundFile file, List<Integer> namesakes, int[] left) {
+    return IntStream.concat(namesakes.stream().mapToInt(Integer::intValue), IntStream.of(left))
+        .mapToObj(files::get)
+        .anyMatch(old -> !old.isVoid() && old.mayShareRowWith(file));
   }
 
   /** Returns false for a file that a note refuses, or that is a copy of an earlier new one. */
