@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """After a large load, a transaction cannot upsert with a long or costly clause, and the advice to add RETURNING fails too.
 
-Steps: a transaction inserts 400,000 rows and upserts one, first with a CASE of 1,500 branches, and then with 25 patterns on 2 MB.
+Steps: a transaction inserts 400,000 rows and upserts one, first with a CASE of 6,000 branches, and then with 25 patterns on 2 MB.
 Right: it commits, as in 0.6.0, at least once the error's advice is followed. CONTROL=1 loads 1,000 rows.
 """
 from operatorlib import CONTROL, small
 from rig import Short, bar, parts
 
-CASE = "CASE t.n " + " ".join(f"WHEN {i} THEN {i + 1}" for i in range(1500)) + " END"
+CASE = "CASE t.n " + " ".join(f"WHEN {i} THEN {i + 1}" for i in range(6000)) + " END"
 SCORE = " + ".join(f"(t.body ~* '(bad|worse) +word{i}')::int" for i in range(25))
 
 

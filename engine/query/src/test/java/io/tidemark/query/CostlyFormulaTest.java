@@ -34,7 +34,7 @@ class CostlyFormulaTest {
             .collect(Collectors.joining(" OR "));
     return new Client(
         Database.onHeap(1)
-            .inRealTime()
+            .withFastClock()
             .create(
                 """
                 CREATE TABLE docs (id int PRIMARY KEY, body text);

@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -58,8 +59,9 @@ public final class Database {
   }
 
   /** Lets time pass for the views that are created from now on. */
-  Database inRealTime() {
-    clockNanos = System::nanoTime;
+  Database withFastClock() {
+    AtomicLong seconds = new AtomicLong();
+    clockNanos = () -> seconds.incrementAndGet() * 1_000_000_000;
     return this;
   }
 

@@ -328,6 +328,19 @@ class StagedWritesTest {
   }
 
   @Test
+  void aLongUpsertMayFollowALargeLoad() {
+    String sql =
+        "INSERT INTO keyed VALUES (7, 0) ON CONFLICT (id) DO UPDATE SET n = CASE %s END"
+            .formatted(terms(1500, " ", "WHEN keyed.n = %d THEN 100"));
+    Transaction load = Transaction.begin(_ -> {}, upload(), new TablesRead());
+    client.write(load, LOAD.formatted("keyed", 1, 1_000_000));
+    client.write(load, sql);
+    load.prepare().join();
+    commit(load.request());
+    assertHolds("keyed", "1000000|4500093");
+  }
+
+  @Test
   void anUpsertGoesRowByRowIfARunOfThemTakesTooLong() {
     loadKeyed(60);
     String sql =

@@ -21,6 +21,7 @@ final class EpochWork {
   static final int MAX_BYTES = 1 << 20;
 
   private static final int MAX_TERMS = 5000;
+  private static final int MOST_TERMS = 20_000;
   private static final Duration USUAL_TIME = Duration.ofMillis(250);
   private static final Duration LONGEST_TIME = Duration.ofSeconds(1);
 
@@ -31,8 +32,16 @@ final class EpochWork {
   }
 
   static boolean isTooLong(OnConflict clause) {
-    return isTooLong(
-        Stream.concat(Stream.of(clause.condition()), clause.newRow().stream()).toList());
+    return isTooLong(expressionsOf(clause));
+  }
+
+  /** Is for a clause that follows rows which were sent ahead, and so has no slower form. */
+  static boolean isFarTooLong(OnConflict clause) {
+    return Expr.exceed(expressionsOf(clause), MOST_TERMS);
+  }
+
+  private static List<Expr> expressionsOf(OnConflict clause) {
+    return Stream.concat(Stream.of(clause.condition()), clause.newRow().stream()).toList();
   }
 
   /**
@@ -60,7 +69,7 @@ final class EpochWork {
   private static SqlException tooCostly() {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "the expressions of ON CONFLICT take more than %d s for one row, and the write had no effect; add RETURNING, with which they may take longer"
+        "the expressions of ON CONFLICT take more than %d s for one row, and the write had no effect; add RETURNING, with which they may take longer, and commit any large load of the table first"
             .formatted(LONGEST_TIME.toSeconds()));
   }
 

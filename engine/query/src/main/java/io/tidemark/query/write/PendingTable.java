@@ -244,7 +244,9 @@ final class PendingTable {
       if (!statement.action().alwaysWrites()
           || mode != TableWrites.Mode.PLAIN
           || hasRows()
-          || EpochWork.isTooLong(statement.action())) {
+          || (slot.isPresent()
+              ? EpochWork.isFarTooLong(statement.action())
+              : EpochWork.isTooLong(statement.action()))) {
         return false;
       }
       statement.requireDistinctKeys(table);
