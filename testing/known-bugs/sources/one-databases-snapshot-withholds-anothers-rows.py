@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two databases with disjoint keys send flattened events to one topic, with the fields that the manual lists. One's snapshot withholds all of the other's rows.
+"""Two databases with disjoint keys send flattened events to one topic, with no field that names them. One's snapshot withholds all of the other's rows.
 
 Right: the sum is 4. CONTROL=1 adds the field db.
 """

@@ -92,6 +92,32 @@ class OmittedRowsTest {
   }
 
   @Test
+  void aRowThatKnowsOnlyItsLogIsJudgedToo() {
+    send(0, 5, false, new RecordNote(0, 0, OtherFields.NONE, ChangePosition.ofSnapshot(7, 5)));
+    ChangePosition end = ChangePosition.ofSnapshot(7, 9).as(8, 1, Role.SNAPSHOT_END);
+    send(1, 9, false, new RecordNote(0, 0, OtherFields.NONE, end));
+    assertOnlyWithheld(0, "1,1");
+  }
+
+  @Test
+  void onlyAFurtherAndLaterTombstoneEndsASharedKey() {
+    snapshot(1, 0, 1);
+    ChangePosition insert = new ChangePosition(0, 1, 1, 1, 1, 0, 1, false).as(0, 0, Role.INSERT);
+    ChangePosition delete = new ChangePosition(0, 1, 1, 1, 2, 0, 2, false);
+    RecordNote tombstone = new RecordNote(0, 0, OtherFields.NONE, null);
+    for (long millis : new long[] {200_000, 300_000}) {
+      send(0, millis, false, new RecordNote(0, 0, OtherFields.NONE, insert));
+      send(0, millis, true, new RecordNote(0, 0, OtherFields.NONE, delete));
+      send(0, millis + 1, true, tombstone);
+      send(0, millis + 1, true, tombstone);
+      assertThatThrownBy(() -> engine.catchUp().read("total")).hasMessageContaining("deferrable");
+    }
+    engine.restart();
+    send(0, 400_000, true, tombstone);
+    assertThat(engine.catchUp().read("total")).containsExactly("1,1");
+  }
+
+  @Test
   void aLaterChangeIsKeptAlthoughItsRecordIsDatedEarlier() {
     snapshot(1, 1, 1);
     ChangePosition change = new ChangePosition(0, 1, 1, 1, 1, 0, 1, false).readAt(200_000, 0);

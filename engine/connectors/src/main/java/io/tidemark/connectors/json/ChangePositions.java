@@ -98,14 +98,7 @@ final class ChangePositions {
     fields = chosen;
     long micros = microsIn(this::text);
     int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
-    // The snapshots of a binary log name no server.
-    int table =
-        has("server_id")
-            ? LOG_FIELDS.stream()
-                .map(name -> name.equals("server_id") ? "0" : text(name))
-                .toList()
-                .hashCode()
-            : log;
+    int table = tableIn(log);
     if (op.equals("r")) {
       return micros == 0 ? null : inSnapshot(log, table, micros, readMicros);
     }
@@ -165,6 +158,26 @@ final class ChangePositions {
             table,
             isPlaced ? (int) Hashing.hash(place, 0, place.length) | 1 : ChangePosition.NO_SNAPSHOT,
             isPlaced && isLast ? Role.SNAPSHOT_END : Role.NONE);
+  }
+
+  /**
+   * Returns a hash of what a table's changes and snapshots share. The snapshots of a binary log
+   * name no server. A connector for PostgreSQL or Oracle reads one database, so its own name stands
+   * for that, even once the database has been restored under another.
+   */
+  private int tableIn(int log) {
+    boolean namesDatabase =
+        has("name")
+            && (text("connector").equals("postgresql")
+                || fields.containsKey("lsn")
+                || fields.containsKey("scn"));
+    String ignored = namesDatabase ? "db" : "server_id";
+    return has(ignored)
+        ? LOG_FIELDS.stream()
+            .map(name -> name.equals(ignored) ? "0" : text(name))
+            .toList()
+            .hashCode()
+        : log;
   }
 
   /** Reads a time from fields' texts, or gives 0. Debezium has had microseconds only since 2.6. */

@@ -60,6 +60,9 @@ final class ChangeHistory {
   /** The key's count by {@link SharedKeys}. */
   int rows;
 
+  /** Whether a counted key has had a tombstone since its last change, or that change's repeat. */
+  boolean hasHadTombstone;
+
   /** Decodes what {@link #toBytes} made. No bytes are no history. */
   ChangeHistory(byte[] bytes) {
     if (bytes.length == 0) {
@@ -76,7 +79,9 @@ final class ChangeHistory {
       at = Varints.skip(bytes, at);
     }
     if (is(Fact.COUNTS_ROWS)) {
-      rows = (int) Varints.read(bytes, at);
+      long counted = Varints.read(bytes, at);
+      rows = (int) (counted >> 1);
+      hasHadTombstone = (counted & 1) != 0;
       at = Varints.skip(bytes, at);
     }
     for (; at < bytes.length; at += Long.BYTES) {
@@ -97,7 +102,7 @@ final class ChangeHistory {
     bytes[0] = (byte) (facts | Fact.COUNTS_UNWATCHED.bit());
     int at = Varints.write(bytes, 1, forgottenMicros);
     at = Varints.write(bytes, at, unwatched);
-    at = rows > 0 ? Varints.write(bytes, at, rows) : at;
+    at = rows > 0 ? Varints.write(bytes, at, 2L * rows + (hasHadTombstone ? 1 : 0)) : at;
     long micros = forgottenMicros;
     for (Entry entry : entries) {
       at = Varints.write(bytes, at, entry.micros - micros);

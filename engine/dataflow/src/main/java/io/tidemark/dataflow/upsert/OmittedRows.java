@@ -31,7 +31,7 @@ import io.tidemark.types.LongVector;
 final class OmittedRows {
   private static final int PAGE_ROWS = 256;
   private static final String REASON =
-      "Debezium's last snapshot lacks the row, so it may have been deleted unseen: if it has, send its key a tombstone, or create the source again with a start_at just before that snapshot. If the snapshot had a filter, take an incremental one without";
+      "Debezium's last snapshot lacks the row, so it may have been deleted unseen: if it has, send its key a tombstone, or create the source again with a start_at just before that snapshot. If the snapshot had a filter or was of another database, take an incremental one of the row's whole table";
 
   private final OperatorNode.Upserting node;
   private final int width;

@@ -196,7 +196,8 @@ final class PartialUpdates {
     private void apply(
         Step step, @Nullable RecordNote note, MixedIds.Document document, KeyClaim former) {
       boolean deletes = events.deletes(step.row);
-      if (repeats.leavesAnotherRow(note, deletes, held.exists, !held.mayBeDeleted)) {
+      if (repeats.leavesAnotherRow(
+          note, deletes, held.exists || held.mayBeDeleted, step.millis > millis)) {
         moveTo(step);
         held.assumeUnknown();
         doubts.borrowed.clear();

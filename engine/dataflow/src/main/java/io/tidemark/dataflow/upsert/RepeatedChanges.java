@@ -85,6 +85,7 @@ final class RepeatedChanges {
       expectsTombstone = false;
       return repeats ? Verdict.REPEAT : Verdict.APPLY;
     }
+    history.hasHadTombstone &= position.isOfSnapshot();
     Verdict verdict = judge(position, followsGap);
     if (verdict != Verdict.APPLY
         && history.is(Fact.ENDS_IN_TOMBSTONE)
@@ -157,21 +158,28 @@ final class RepeatedChanges {
 
   /**
    * Counts a record that is to be applied for {@link SharedKeys}. If it is a delete that leaves the
-   * key a row, or that delete's tombstone, takes it and returns true.
+   * key a row, or that delete's tombstone, takes it and returns true. Debezium sends one tombstone
+   * for a delete, and a copy keeps its time. So a further, later one says that no row is left.
+   *
+   * @param mayHaveRow whether the key has a row, or is in doubt
+   * @param isLater whether the record has a later time than the key's others
    */
   boolean leavesAnotherRow(
-      @Nullable RecordNote next, boolean deletes, boolean hasRow, boolean isSure) {
+      @Nullable RecordNote next, boolean deletes, boolean mayHaveRow, boolean isLater) {
     ChangePosition position = positionOf(next);
     if (position == null) {
+      if (deletes && history.hasHadTombstone && isLater) {
+        history.rows = 0;
+      }
+      history.hasHadTombstone |= deletes;
       return deletes
-          && hasRow
+          && mayHaveRow
           && history.rows > 0
           && known != null
           && !known.isOfSnapshot()
           && known.role() != Role.INSERT;
     } else if (!position.isOfSnapshot() && !isLatest(position)) {
-      history.rows =
-          hasRow ? SharedKeys.rowsAfter(history.rows, known, position, deletes, isSure) : 0;
+      history.rows = mayHaveRow ? SharedKeys.rowsAfter(history.rows, known, position, deletes) : 0;
     }
     boolean leaves = deletes && history.rows > 0;
     if (leaves) {

@@ -106,10 +106,12 @@ final class SnapshotEnds {
     if (of(position.table()).filter(end -> end.millis > millis).isPresent()) {
       return;
     }
-    byTable.put(position.table(), Optional.of(new End(millis, position)));
-    put(
-        keyOf(position.table()),
-        ByteBuffer.allocate(Long.BYTES + note.length).putLong(millis).put(note).array());
+    byte[] end = ByteBuffer.allocate(Long.BYTES + note.length).putLong(millis).put(note).array();
+    // What releases up to 0.6.0 stored knows its table only by its log.
+    for (int name : new int[] {position.table(), position.log()}) {
+      byTable.put(name, Optional.of(new End(millis, position)));
+      put(keyOf(name), end);
+    }
     latestEndMillis = Math.max(latestEndMillis, millis);
     if (earliestOtherMillis < millis
         || (firstSnapshot != NO_SNAPSHOT && firstSnapshot != position.snapshot())) {
