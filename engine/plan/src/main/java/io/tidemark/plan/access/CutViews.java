@@ -41,12 +41,15 @@ final class CutViews {
         after.addAll(logsOfVersions.getOrDefault(input, logsUnder(input, catalog)));
       }
       logsOfVersions.put(version.id(), after);
-      Set<String> before = logsUnder(old.id(), catalog);
-      if (before.containsAll(after) && !after.containsAll(before)) {
+      if (cuts(logsUnder(old.id(), catalog), after)) {
         cut.add(old);
       }
     }
     return cut;
+  }
+
+  static boolean cuts(Set<String> logsBefore, Set<String> logsAfter) {
+    return logsBefore.containsAll(logsAfter) && !logsAfter.containsAll(logsBefore);
   }
 
   /** Returns whether it is a source whose events may be gone. PostgreSQL keeps its own rows. */
@@ -54,7 +57,7 @@ final class CutViews {
     return relation instanceof Relation.Source && !SlotOptions.areIn(relation);
   }
 
-  private static Set<String> logsUnder(RelationId relation, Catalog catalog) {
+  static Set<String> logsUnder(RelationId relation, Catalog catalog) {
     return Set.copyOf(
         Stream.concat(Stream.of(relation), catalog.inputs().rootsOf(relation).stream())
             .flatMap(id -> catalog.find(id).stream())

@@ -2,6 +2,7 @@ package io.tidemark.plan.ddl;
 
 import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
 
+import io.tidemark.plan.access.RepeatedReplacements;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
@@ -26,11 +27,13 @@ public final class StepRunner {
   private final boolean writes;
   private final SortedMap<RelationId, RelationId> ids = new ConcurrentSkipListMap<>();
   private final List<Statement.Step> effective = new ArrayList<>();
+  private final RepeatedReplacements replacements;
   private Catalog catalog;
 
   /** Takes whether the transaction has writes, which need the very tables that it has made. */
   public StepRunner(Catalog start, List<RelationStatus> errors, boolean writes) {
     catalog = start;
+    replacements = new RepeatedReplacements(start);
     this.errors = errors;
     this.writes = writes;
   }
@@ -49,6 +52,9 @@ public final class StepRunner {
     Catalog after =
         Transactions.run(
             before, new Statement.Step(ddl, 0, 0, step.gaps(), targets, step.actor()), errors);
+    if (ddl instanceof Statement.Replace replace) {
+      replacements.add(replace, step.actor(), before, after);
+    }
     int count = after.nextId() - before.nextId();
     // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
     if (writes && count == 0 && ddl instanceof Statement.Create(Relation.Table table, _, _)) {

@@ -94,21 +94,24 @@ class OthersSourcesTest {
 
   @Test
   void noReplacementCutsAnotherTeamsTotalsOffFromTheirSource() throws Exception {
-    for (String name : List.of("web", "shops")) {
+    for (String name : List.of("web", "shops", "fairs")) {
       rig.kafka.createTopic(name, 1);
       rig.createSource(name, "n integer", rig.kafka.address(), "");
     }
-    rig.run("GRANT SELECT ON web, shops TO ann");
+    rig.run("GRANT SELECT ON web, shops, fairs TO ann");
     String replace = "CREATE OR REPLACE VIEW sales AS ";
     run("ann", replace + "TABLE web UNION ALL TABLE shops; CREATE TABLE stub (n int)");
     run("ann", "GRANT SELECT ON sales TO bob");
     run("bob", "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM ann.sales");
     for (String query :
         List.of(
-            "TABLE stub", "TABLE web", "SELECT 1 AS n", "TABLE stub; DROP VIEW sales CASCADE")) {
+            "TABLE stub", "TABLE web", "SELECT 1 AS n", "TABLE stub; DROP VIEW sales CASCADE",
+"TABLE fairs; " + replace + "TABLE web",
+"TABLE fairs; " + replace + "TABLE fairs UNION ALL TABLE stub; " + replace + "TABLE shops")) {
       assertThatThrownBy(() -> run("ann", replace + query), query)
           .hasMessageContaining("must be owner of materialized view total");
     }
+    run("ann", replace + "TABLE fairs; " + replace + "TABLE shops UNION ALL TABLE web");
     run("ann", replace + "TABLE web UNION ALL TABLE shops UNION ALL TABLE stub");
     run("bob", "DROP MATERIALIZED VIEW total");
     run("ann", "CREATE MATERIALIZED VIEW own AS SELECT sum(n) FROM sales");
