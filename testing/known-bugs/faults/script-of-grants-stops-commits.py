@@ -2,7 +2,7 @@
 
 Steps: 500 tables each have a writer of their own, and 1,000 users may read all. One transaction runs GRANT SELECT ON ALL TABLES for each
 of 100 more users, as `psql -1` would, while another session writes single rows.
-Right: no write takes 10 s or fails, and no node dies. Or the transaction is refused. CONTROL=1 names the 100 users in one statement.
+Right: no write takes 2 s or fails, and no node dies. Or the transaction is refused. CONTROL=1 names the 100 users in one statement.
 """
 import os, time
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +29,7 @@ def check(rig):
             slowest = max(slowest, time.monotonic() - sent)
             time.sleep(0.1)
     seen = f"the grants gave {done.result() or 'ok'} after {time.monotonic() - began:.0f} s, and the slowest write took {slowest:.1f} s"
-    if slowest > 10 or errors or cluster.deaths():
+    if slowest > 2 or errors or cluster.deaths():
         raise Short(f"{seen}; errors: {errors or None}; deaths: {cluster.deaths()}")
     return seen
 

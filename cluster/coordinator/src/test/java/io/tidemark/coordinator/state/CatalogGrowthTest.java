@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
@@ -18,9 +19,12 @@ import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +171,35 @@ class CatalogGrowthTest {
     assertThat(Codec.decode(Codec.encode(acl), Acl.class).letters()).isSameAs(acl.letters());
     assertThat(reversed.letters().keySet()).containsExactlyElementsOf(roles.reversed());
     assertThat(roles).allMatch(acl::mentions).noneMatch(role -> acl.mentions(role + "x"));
+  }
+
+  @Test
+  void aGrantMakesNoObjectForTheOtherHolders() {
+    List<String> roles = IntStream.range(0, 50_000).mapToObj(i -> "u" + i).toList();
+    Acl acl = Acl.NONE.changing(true, roles, List.of(Privilege.SELECT));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Acl more = acl.changing(true, "ann", List.of(Privilege.SELECT));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(20L * roles.size());
+    assertThat(more.without("ann").letters()).isSameAs(acl.letters());
+  }
+
+  @Test
+  void aListFindsItsHoldersAfterAnyChanges() {
+    Random random = new Random(1);
+    Map<String, String> expected = new LinkedHashMap<>();
+    Acl acl = Acl.NONE;
+    for (int i = 0; i < 2000; i++) {
+      List<String> roles = random.ints(3, 0, 200).mapToObj(n -> "u" + n).toList();
+      boolean grants = random.nextInt(4) > 0;
+      acl = acl.changing(grants, roles, List.of(Privilege.SELECT));
+      roles.forEach(role -> expected.compute(role, (_, _) -> grants ? "r" : null));
+
+      assertThat(List.copyOf(acl.letters().entrySet())).isEqualTo(List.copyOf(expected.entrySet()));
+      assertThat(expected.keySet()).allMatch(acl::mentions);
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.ddl.StepRunner;
 import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -24,6 +25,7 @@ import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -43,11 +45,18 @@ public final class PendingDdl {
   /** In the same way, they go through all roles for each statement about one. */
   private static final long MAX_STATEMENTS_TIMES_ROLES = 200_000_000;
 
+  /** And they copy each list of privileges that a statement touches. */
+  private static final long MAX_COPIED_HOLDERS = 200_000_000;
+
+  /** Finding a list and putting it back takes as long as copying so many of its entries. */
+  private static final int HOLDERS_PER_LIST = 1000;
+
   private final Catalog committed;
   private final List<Statement.Step> steps = new ArrayList<>();
   private Catalog catalog;
   private Catalog beforeLastStep;
   private int changesOfRelations;
+  private long copiedHolders;
 
   /** The steps so far on a newer catalog, or null while {@link #catalog} has the same rights. */
   private @Nullable StepRunner rerun;
@@ -117,9 +126,27 @@ public final class PendingDdl {
               .formatted(catalog.users().size(), steps.size()));
     }
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
+    countCopies(catalog.access().relations(), after.access().relations());
     steps.add(Transactions.step(catalog, ddl, after).by(actor));
     beforeLastStep = catalog;
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A copy costs the same if it is equal.
+  private void countCopies(Map<RelationId, Acl> before, Map<RelationId, Acl> after) {
+    if (before == after) {
+      return;
+    }
+    after.forEach((id, list) -> {
+      if (list != before.get(id)) {
+        copiedHolders += HOLDERS_PER_LIST + list.letters().size();
+      }
+    });
+    if (copiedHolders > MAX_COPIED_HOLDERS && !steps.isEmpty()) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction changes too many lists of privileges; name all roles in one statement, or commit more often");
+    }
   }
 
   /** Puts a key into the last statement, and returns false unless that has created its table. */

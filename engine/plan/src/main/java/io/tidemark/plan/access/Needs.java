@@ -146,14 +146,14 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
         List.of());
   }
 
-  /** Returns each by itself, but for those about a relation that fails a test. */
+  /** Returns each by itself, but for those that are only about relations which fail a test. */
   Stream<Needs> each(Predicate<Relation> wanted) {
     return Stream.concat(
         own.stream()
             .filter(need -> wanted.test(need.relation))
             .map(need -> new Needs(then, List.of(need), List.of(), List.of())),
         links.stream()
-            .filter(link -> wanted.test(link.view))
+            .filter(link -> wanted.test(link.view) || wanted.test(link.input))
             .map(link -> new Needs(then, List.of(), List.of(link), List.of())));
   }
 }

@@ -66,14 +66,16 @@ public record Acl(Map<String, String> letters) implements Bulky {
   }
 
   private Acl changing(boolean grants, List<Holder> changes) {
-    Map<String, String> all = new LinkedHashMap<>(letters);
+    Map<String, String> changed = new LinkedHashMap<>();
     for (Holder change : changes) {
-      String held = all.getOrDefault(change.role, "");
+      String held = changed.getOrDefault(change.role, letters.getOrDefault(change.role, ""));
       String next =
           Privilege.lettersOf(each -> change.privileges.contains(each) ? grants : each.isIn(held));
-      all.compute(change.role, (_, _) -> next.isEmpty() ? null : next);
+      if (!next.equals(held)) {
+        changed.put(change.role, next);
+      }
     }
-    return new Acl(all);
+    return new Acl(HolderMap.of(letters).with(changed));
   }
 
   public Acl without(String role) {

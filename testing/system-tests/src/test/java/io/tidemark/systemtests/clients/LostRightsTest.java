@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -227,6 +228,8 @@ class LostRightsTest {
           TABLE by_table | REVOKE SELECT ON pay FROM ann | 42501
           FETCH ALL c | REVOKE SELECT ON pay FROM ann | 42501
           TABLE by_schema | DROP VIEW by_schema | secret
+          TABLE mine | REVOKE SELECT ON pay FROM ann; DROP VIEW ann.mine | 42501
+          TABLE mine | DROP VIEW ann.mine | secret
           TABLE pay | SELECT 1 | secret
           """)
   void aSuspendedPortalEndsWithItsRight(String query, String change, String expected)
@@ -234,6 +237,7 @@ class LostRightsTest {
     run(
         admin,
         "INSERT INTO pay VALUES ('secret'); GRANT SELECT ON pay TO ann; GRANT CREATE ON SCHEMA firm TO ann");
+    run(ann, "CREATE VIEW mine AS TABLE pay");
     ann.setAutoCommit(false);
     run(ann, "DECLARE c CURSOR FOR TABLE pay");
     try (Statement statement = ann.createStatement()) {
@@ -249,6 +253,31 @@ class LostRightsTest {
       }
       assertThat(found).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aScriptOfTooManyGrantsIsRefusedAndWorksAsAdvised() throws SQLException {
+    List<String> names = IntStream.range(0, 450).mapToObj(i -> "n" + i).toList();
+    run(
+        admin,
+        "CREATE SCHEMA many" + forEach(names, "; CREATE TABLE many.@ (n int); CREATE ROLE @"));
+    String grant = "GRANT SELECT ON ALL TABLES IN SCHEMA many TO ";
+    String holders =
+        "SELECT count(*) FROM pg_roles WHERE has_table_privilege(rolname, 'many.n0', 'SELECT') AND rolname ~ '^n[0-9]'";
+
+    assertThatThrownBy(() -> run(admin, "BEGIN;" + forEach(names, grant + "@;")))
+        .hasMessageContaining("too many lists of privileges");
+    run(admin, "ROLLBACK");
+    assertThat(run(admin, holders)).containsExactly("0");
+    run(admin, forEach(names.subList(0, 50), grant + "@;"));
+    assertThat(run(admin, holders)).containsExactly("50");
+    run(admin, grant + String.join(", ", names));
+    assertThat(run(admin, holders)).containsExactly("450");
+    run(admin, "DROP SCHEMA many CASCADE; DROP ROLE " + String.join(", ", names));
+  }
+
+  private static String forEach(List<String> names, String form) {
+    return String.join("", names.stream().map(name -> form.replace("@", name)).toList());
   }
 
   @Test

@@ -105,9 +105,16 @@ class OthersSourcesTest {
     run("bob", "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM ann.sales");
     for (String query :
         List.of(
-            "TABLE stub", "TABLE web", "SELECT 1 AS n", "TABLE stub; DROP VIEW sales CASCADE",
-"TABLE fairs; " + replace + "TABLE web",
-"TABLE fairs; " + replace + "TABLE fairs UNION ALL TABLE stub; " + replace + "TABLE shops")) {
+            "TABLE stub",
+            "TABLE web",
+            "SELECT 1 AS n",
+            "TABLE stub; DROP VIEW sales CASCADE",
+            "TABLE fairs; " + replace + "TABLE web",
+            "TABLE fairs; "
+                + replace
+                + "TABLE fairs UNION ALL TABLE stub; "
+                + replace
+                + "TABLE shops")) {
       assertThatThrownBy(() -> run("ann", replace + query), query)
           .hasMessageContaining("must be owner of materialized view total");
     }

@@ -1,7 +1,7 @@
-"""A suspended portal goes on after its REVOKE, once the relation that it names has been dropped. Its user can drop that herself.
+"""A suspended portal goes on after its REVOKE, once the table of that REVOKE has been dropped.
 
-Steps: ann opens a portal on her own plain view of `salaries`, and fetches ten rows. An administrator revokes her right to `salaries`.
-She drops her view in another session, and asks for the rest.
+Steps: ann opens a portal on `salaries`, and fetches ten rows. An administrator revokes her right to `salaries`.
+The administrator drops it, and she asks for the rest.
 Right: 42501, since a lost right "ends cursors, suspended portals and subscriptions" (docs/security.md). CONTROL=1 leaves the DROP out.
 """
 from rig import Short, bar
@@ -12,11 +12,11 @@ def check(rig):
     cluster, admin = start(rig, "CREATE USER ann", "CREATE SCHEMA AUTHORIZATION ann",
                            "CREATE TABLE salaries AS SELECT i FROM generate_series(1, 50000) AS i", "GRANT SELECT ON salaries TO ann")
     ann = Wire(cluster.port, "ann")
-    ann.query("CREATE VIEW mine AS SELECT * FROM salaries"), ann.query("BEGIN")
-    ann.bind("p", "SELECT * FROM mine").execute("p", 10).sync()
+    ann.query("BEGIN")
+    ann.bind("p", "SELECT * FROM salaries").execute("p", 10).sync()
     admin.query("REVOKE ALL ON salaries FROM ann")
     if not CONTROL:
-        Wire(cluster.port, "ann").query("DROP VIEW mine")
+        admin.query("DROP TABLE salaries")
     rest = ann.execute("p").sync()
     if isinstance(rest, list):
         raise Short(f"ann got {len(rest)} more rows of salaries after the REVOKE")
