@@ -6,6 +6,7 @@
 
 - *Its views* are all of them for the live reader, and those being built for a replay. With all of them, a column that only an older view reads would fail each later backfill.
 - A *name* is a column, a constant path into one, or an enum's symbol. A view that takes a whole value reads all names in it. `ReadFields` compares them through `Contents`, which each format gives.
+- A name is guarded at each use of its type and in each branch of a union. A type that holds itself is named at its outermost place only. The elements of an array or a map have the name `[]`, which goes if the type becomes another.
 - *Another version* is any earlier one, and a schema that is not listed counts as the newest. A later one counts for a path that a view names, since inner renames are not followed backwards as columns' are.
 
 | Option | Verdict |
@@ -17,4 +18,4 @@
 
 **Wrong guesses.** At first any two versions with one type each were compared, whatever their names. That stopped a topic whose types of event take turns, so now the simple name must stay, or a field must lack a column. A view that read both names of a renamed field was refused because a third field had been dropped.
 
-**Left.** Kafka Connect's schemas have no versions, so a sign must stand in for them. See [N23](bugs/N23-field-gone-from-kafka.md).
+**Left.** Kafka Connect's schemas have no versions, so a sign must stand in for them. It takes a name that a view gives, which `NamedFields` follows through an upsert source's rows, subscripts and unnesting, but through no other operator. See [N23](bugs/N23-field-gone-from-kafka.md) and [N231](bugs/N231-connects-inner-rename.md). While the registry fails, a text column whose field is a scalar does not wait to hear whether that was a record.

@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -18,11 +20,18 @@ import java.util.stream.Collectors;
  * those around it, with dots between. See journal/names-that-views-read.md.
  */
 public final class ReadFields {
+  /** The name of an array's elements or a map's values, once a type has ceased to have them. */
+  private static final String ELEMENTS = "[]";
+
+  /** Types that share types can have very many uses. The next stop names more of them. */
+  private static final int MAX_NAMED = 100;
+
   private final Set<String> columns = new HashSet<>();
 
   /** For each column whose values can show names, the paths into it. An empty one takes all. */
   private final Map<String, Set<List<String>>> paths = new HashMap<>();
 
+  private final Set<String> documents = new HashSet<>();
   private final MissingFields missing;
 
   public ReadFields(List<Column> all, Set<Field> fields, MissingFields missing) {
@@ -36,6 +45,10 @@ public final class ReadFields {
               paths.computeIfAbsent(column.name(), _ -> new HashSet<>()).add(field.names());
           default -> {}
         }
+        switch (DecodingRules.kindOf(column.type())) {
+          case JSON, JSONB -> documents.add(column.name());
+          default -> {}
+        }
       }
     }
   }
@@ -44,11 +57,17 @@ public final class ReadFields {
     return columns;
   }
 
-  /** Returns whether names inside a column may matter, if it has these contents. */
+  /** Returns whether a column is read that can show names. */
+  public boolean mayLookInside(String column) {
+    return paths.containsKey(column);
+  }
+
+  /** Returns whether names inside a column are likely to matter, if it has these contents. */
   public boolean looksInside(String column, Contents own) {
     Set<List<String>> reads = paths.get(column);
     return reads != null
-        && (!own.fields().isEmpty()
+        && (documents.contains(column)
+            || !own.fields().isEmpty()
             || !own.symbols().isEmpty()
             || own.element() != null
             || reads.stream().anyMatch(path -> !path.isEmpty()));
@@ -99,58 +118,99 @@ public final class ReadFields {
   private final class Comparison {
     private final boolean isEarlier;
     private final Set<String> gone = new LinkedHashSet<>();
-    private final Set<List<Contents>> comparedWhole = new HashSet<>();
+
+    /** The types around the present place, and those that can lose nothing except through them. */
+    private final SequencedSet<Contents.Pair> comparedWhole = new LinkedHashSet<>();
+
+    /** How many names have gone or been let go. Each holds for one use of its type only. */
+    private int findings;
 
     Comparison(boolean isEarlier) {
       this.isEarlier = isEarlier;
     }
 
     void walk(String at, Contents own, Contents other, Set<List<String>> reads) {
-      Set<String> named = namedBy(reads);
+      int compared = comparedWhole.size();
+      int found = findings;
       boolean takesAll =
-          isEarlier && reads.contains(List.of()) && comparedWhole.add(List.of(own, other));
-      if (!takesAll && named.isEmpty()) {
+          isEarlier
+              && reads.contains(List.of())
+              && comparedWhole.add(new Contents.Pair(own, other));
+      if (gone.size() >= MAX_NAMED || (!takesAll && namedBy(reads).isEmpty())) {
         return;
       }
+      compareElements(at, own, other, reads, takesAll);
+      if (takesAll) {
+        compareSymbols(at, own.symbols(), other.symbols());
+      }
+      compareFields(at, own.fields(), other.fields(), reads, takesAll);
+      own.branchesBeside(other).forEach(pair -> walk(at, pair.own(), pair.other(), reads));
+      while (findings > found && comparedWhole.size() > compared) {
+        comparedWhole.removeLast();
+      }
+    }
+
+    private void compareElements(
+        String at, Contents own, Contents other, Set<List<String>> reads, boolean takesAll) {
       Contents element = own.element();
       Contents otherElement = other.element();
       if (element != null && otherElement != null) {
         walk(at, element, otherElement, inElements(reads));
+      } else if (otherElement != null
+          && isEarlier
+          && (takesAll || !own.fields().keySet().containsAll(namedBy(reads)))) {
+        lose(at + "." + ELEMENTS);
       }
-      if (takesAll) {
-        compareSymbols(at, own.symbols(), other.symbols());
-      }
-      Map<String, Contents> fields = own.fields();
-      Map<String, Contents> others = other.fields();
+    }
+
+    private void compareFields(
+        String at,
+        Map<String, Contents> fields,
+        Map<String, Contents> others,
+        Set<List<String>> reads,
+        boolean takesAll) {
+      Set<String> named = namedBy(reads);
       List<String> ownOnly = fields.keySet().stream().filter(not(others::containsKey)).toList();
       boolean counts =
           isEarlier || (!ownOnly.isEmpty() && ownOnly.stream().noneMatch(named::contains));
       others.forEach((name, then) -> {
         String inner = at + "." + name;
         Contents now = fields.get(name);
-        if ((takesAll || named.contains(name)) && !missing.accepts(inner)) {
-          if (now != null) {
+        if (takesAll || named.contains(name)) {
+          if (now != null && !missing.accepts(inner)) {
             walk(inner, now, then, inside(name, reads));
           } else if (counts) {
-            gone.add(inner);
+            lose(inner);
           }
         }
       });
     }
 
-    /** A symbol that has only been removed changes no value. */
+    /**
+     * A symbol that has only been removed changes no value. A new one stands for the one whose
+     * number it has taken, if that has gone, or else for any that has.
+     */
     private void compareSymbols(String at, Map<Integer, String> own, Map<Integer, String> earlier) {
-      Set<String> names = new HashSet<>(own.values());
-      Set<String> earlierNames = new HashSet<>(earlier.values());
-      earlier.forEach((number, symbol) -> {
-        if (!names.contains(symbol)
-            && own.containsKey(number)
-            && !earlierNames.contains(own.get(number))
-            && !missing.accepts(at + "." + symbol)) {
-          gone.add(at + "." + symbol);
-        }
-      });
+      Set<Integer> added = numbersOnlyIn(own, earlier);
+      Set<Integer> removed = numbersOnlyIn(earlier, own);
+      boolean mayHaveMoved = !removed.containsAll(added);
+      removed.stream()
+          .filter(number -> mayHaveMoved || added.contains(number))
+          .forEach(number -> lose(at + "." + earlier.get(number)));
     }
+
+    private void lose(String name) {
+      findings++;
+      if (!missing.accepts(name)) {
+        gone.add(name);
+      }
+    }
+  }
+
+  private static Set<Integer> numbersOnlyIn(Map<Integer, String> one, Map<Integer, String> other) {
+    Map<Integer, String> only = new TreeMap<>(one);
+    only.values().removeAll(new HashSet<>(other.values()));
+    return only.keySet();
   }
 
   private static Set<String> namedBy(Set<List<String>> reads) {

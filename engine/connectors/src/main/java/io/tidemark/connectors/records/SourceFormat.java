@@ -367,7 +367,7 @@ public final class SourceFormat {
   /** Returns a decoder of records that are JSON, or have been rewritten as that. */
   private RecordDecoder ofJson(List<Column> read, WantedColumns wanted, ValueParser values) {
     RecordDecoder decoder =
-        primaryKey.isEmpty() ? appending(read, wanted, values) : upserting(read, values);
+        primaryKey.isEmpty() ? appending(read, wanted, values) : upserting(read, wanted, values);
     if (framedKeyColumn) {
       decoder =
           new RecordColumns(
@@ -410,7 +410,7 @@ public final class SourceFormat {
         : BareRecords.NONE;
   }
 
-  private RecordDecoder upserting(List<Column> read, ValueParser values) {
+  private RecordDecoder upserting(List<Column> read, WantedColumns wanted, ValueParser values) {
     KeyDecoder.Style style;
     if (debezium && registry == null) {
       style = KeyDecoder.Style.DEBEZIUM;
@@ -421,7 +421,14 @@ public final class SourceFormat {
     }
     ChangeEvents changes =
         debezium ? new ChangeEvents(read, values, registry != null, stopsAtTruncate) : null;
-    return new UpsertDecoder(read, primaryKey, style, values, changes, bareRecords(read, values));
+    return new UpsertDecoder(
+        read,
+        amongFields(wanted.fields()),
+        primaryKey,
+        style,
+        values,
+        changes,
+        bareRecords(read, values));
   }
 
   /** Returns null if the records name no schemas. */

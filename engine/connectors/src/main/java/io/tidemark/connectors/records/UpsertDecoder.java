@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import com.google.common.collect.Sets;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.OnDoubt;
@@ -16,6 +17,8 @@ import io.tidemark.plan.source.ChangePosition;
 import io.tidemark.plan.source.IdType;
 import io.tidemark.plan.source.OtherFields;
 import io.tidemark.plan.source.RecordNote;
+import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.plan.source.WantedColumns.Field;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -27,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,6 +70,7 @@ final class UpsertDecoder implements RecordDecoder {
 
   UpsertDecoder(
       List<Column> columns,
+      Set<Field> read,
       List<Integer> primaryKey,
       KeyDecoder.Style keyStyle,
       ValueParser parser,
@@ -80,7 +85,12 @@ final class UpsertDecoder implements RecordDecoder {
     BitSet all = new BitSet();
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
-    values = new JsonDecoder(columns, all, primaryKey, parser);
+    values =
+        new JsonDecoder(
+            columns,
+            new WantedColumns(all, List.of(), Sets.union(WantedColumns.whole(all), read), Set.of()),
+            primaryKey,
+            parser);
     flattened = new FlattenedEvents(columns, parser.rules());
   }
 

@@ -50,7 +50,10 @@ final class LostFields<S> {
    */
   Map<String, String> in(S schema, List<String> texts, Heard<S> heard) {
     Map<String, Row> open = rowsOf(schema, true);
-    open.values().removeIf(row -> inQuestion(row).findAny().isEmpty());
+    open.values()
+        .removeIf(row ->
+            inQuestion(row).findAny().isEmpty()
+                && row.byColumn.keySet().stream().noneMatch(read::mayLookInside));
     Map<String, String> losses = new HashMap<>();
     if (open.isEmpty()) {
       return losses;

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.runtime.Clock;
@@ -50,11 +51,13 @@ final class SubjectWatch<S> {
       return versions == null ? List.of() : versions.texts();
     }
 
-    /** Versions that differ only in what they refer to have the same text of their own. */
+    /** A version lacks the texts that it refers to, if those are gone. It never has others. */
     private int placeOf(List<String> texts) {
       int place = all().indexOf(texts);
       if (place < 0) {
-        place = all().stream().map(List::getLast).toList().indexOf(texts.getLast());
+        place =
+            Iterables.indexOf(
+                all(), each -> each.getLast().equals(texts.getLast()) && texts.containsAll(each));
       }
       return place < 0 ? all().size() : place;
     }

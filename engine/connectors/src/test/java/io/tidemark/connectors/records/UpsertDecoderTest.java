@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UpsertDecoderTest {
@@ -26,7 +27,13 @@ class UpsertDecoderTest {
   private static String read(List<Integer> primaryKey, String key, String value) {
     UpsertDecoder decoder =
         new UpsertDecoder(
-            COLUMNS, primaryKey, KeyDecoder.Style.ANY, ValueParser.DEFAULT, null, BareRecords.NONE);
+            COLUMNS,
+            Set.of(),
+            primaryKey,
+            KeyDecoder.Style.ANY,
+            ValueParser.DEFAULT,
+            null,
+            BareRecords.NONE);
     assertThat(decoder.add(0, record(null, "{\"id\": 1, \"price\": \"none\"}"))).isNotNull();
     String problem = decoder.add(0, record(key, value));
     List<String> rows = new ArrayList<>();

@@ -149,7 +149,7 @@ final class PathPushdown {
   }
 
   /** Returns the names in a constant text or array of texts, or none for anything else. */
-  private static List<String> namesIn(Expr step) {
+  static List<String> namesIn(Expr step) {
     if (!(step instanceof Expr.Literal(String text, SqlType type)) || text == null) {
       return List.of();
     } else if (!SqlType.TEXT.equals(type.element())) {

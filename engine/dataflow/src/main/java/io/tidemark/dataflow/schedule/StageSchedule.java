@@ -417,12 +417,16 @@ public final class StageSchedule {
     Set<Field> fields = new HashSet<>();
     Set<Field> ofBuilds = new HashSet<>();
     for (Route route : routesFrom(new Edge.Events(source))) {
-      List<Field> read = PathPushdown.fieldsRead(route.edge().pipeline()).toList();
+      Set<Field> read = NamedFields.along(route, this);
+      PathPushdown.fieldsRead(route.edge().pipeline()).forEach(read::add);
       fields.addAll(read);
       if (relationOf(route.task().view()).building()) {
         ofBuilds.addAll(read);
       }
     }
+    Optional.ofNullable(tasksByView.get(source)).stream()
+        .flatMap(upserting -> routesFrom(upserting.getLast()).stream())
+        .forEach(route -> fields.addAll(NamedFields.along(route, this)));
     Optional.ofNullable(graphs.watermarkOf(source))
         .ifPresent(watermark -> fields.add(new Field(watermark.column(), List.of())));
     return new WantedColumns(
