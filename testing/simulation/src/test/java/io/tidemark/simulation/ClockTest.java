@@ -31,6 +31,7 @@ class ClockTest {
     for (SimulatedNode node : simulation.nodes()) {
       node.jumpWallClock(Duration.ofHours(1));
       simulation.runFor(Duration.ofSeconds(12));
+      assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
       node.jumpWallClock(Duration.ofHours(-1));
       simulation.runFor(Duration.ofSeconds(1));
     }
@@ -87,7 +88,7 @@ class ClockTest {
     assertThat(aheadOfSimulation()).isCloseTo(before, Duration.ofSeconds(10));
 
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(1));
-    simulation.runFor(DOUBT.plusSeconds(12));
+    simulation.runFor(DOUBT.plusSeconds(3));
     assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
   }
 
@@ -103,6 +104,9 @@ class ClockTest {
 
     // A small correction only makes the time stand still for a moment.
     jumpAndReturn(payments, Duration.ofSeconds(8), Duration.ZERO);
+    assertThat(payments.query("TABLE above")).containsExactly("1");
+
+    jumpAndReturn(payments, Duration.ofMinutes(3), Duration.ZERO);
     assertThat(payments.query("TABLE above")).containsExactly("1");
 
     jumpAndReturn(payments, Duration.ofMinutes(3), Duration.ofMinutes(3));
@@ -254,9 +258,11 @@ class ClockTest {
             new Bank().logs);
   }
 
+  /** Fails while a leap is in doubt, which holds the time as an outvoted clock does. */
   private Duration aheadOfSimulation() {
     CompletableFuture<Snapshot> latest = cluster.sessionOn(simulation.nodes().getFirst()).latest();
     simulation.await("an epoch", Duration.ofSeconds(30), latest::isDone);
+    latest.join().checkTime();
     return Duration.ofMillis(latest.join().timeMicros() / 1000).minus(simulation.now());
   }
 }
