@@ -53,3 +53,32 @@ One test that is newer than 0.6.0 was eased: `ListRoomTest` fits 200,000 files w
 | Median time until the lag is down to 600 ms | 4.0 s | 4.1 s |
 
 **The product has not regressed.** Once it has caught up, the lag alternates between 400 and 500 ms. With some schedules it rises to 700 ms for a sample, and the test fails if that falls within its 1.5 s. The fault that it guards against takes 17 s to catch up. Its limit and seed are unchanged, so any change of the schedule can fail it again.
+
+## Later changes, up to 7851e2011
+
+The second reader, again a model that wrote none of them, read the changes after a65d6fc55. It ran `ClockTest`, and judged the rest by reading alone.
+
+**`ClockTest` had lost most of its power, and has it again.** Since 3f7f27d27 a leap is held back for minutes. So a short jump of one clock left the time right even if the others did not outvote it, although no assertion had changed. With the vote broken on purpose, so that the fastest clock wins, only one of those six cases failed. They now also check that the time is not in doubt, and all six fail. A jump of three minutes that is taken back after 6 s is tested again, and must now leave the view right at once. One wait for a majority's jump had gained 9 s beyond the five minutes, and has lost them. The longer jumps themselves follow from the fix, and their refusals are checked as before.
+
+| Change | Verdict |
+| --- | --- |
+| `PostgresFaultsTest` waits for slots to go that it used to drop | Stricter (N203). Another client's slot must still survive. |
+| `SourcesInStepTest` waits for 3 s of staleness, where it slept for 3 s | As strict. That is still past the tolerated 2 s. |
+| `LostRegionTest` has fixed record times, and topics that never expire | As strict. It still expires records itself. |
+| `SourceContractTest` is tagged `timed` | Its limits are the same, but it now has CPUs of its own, as the rule for such tests says. |
+| `StoreFailuresTest` polls with `Waiting` | As strict. `RewrittenFilesTest` only gained tests, and `ListRevisionTest` an argument. |
+| `CostlyFormulaTest`, which is newer than 0.6.0 | **It shows less, by decision.** The limit of 10 s is now for each row of a batch (bc5ff70e7). Its clock is a fake that gains a second at each reading, since only timed tests may read the real one. So it shows that the limit is checked within a row, but not after how much real time. |
+| `RetentionTest` sets `on_error = 'reject'` once more | N17. The rows are the same. |
+| `StoredArchives` takes only `.tar.gz` files | It passes over a new README, and no archive. |
+| `OthersSourcesTest`, `PostgresServersTest`, `KafkaSinksTest`, `ArchivedPastTest`, `ManualTest`, and moved helpers | They check as much or more. |
+
+`CostlyInputTest`, the checker, the test kit and the benchmarks did not change.
+
+### The promises
+
+Most changes to `docs/guarantees.md` since 0.6.0 promise more, or repeat what its other pages said: longer epochs (`flow-control.md`), a subscription that gives up its transaction's epoch (`clients.md`), and a view that shares no input (`views.md`). Two go beyond those pages:
+
+- **A keyed sink past `max_backlog` sends several epochs as one difference.** That is a new exception to "each committed change". 0.6.0 deleted that backlog and stopped the sink, so a consumer gets more than it did, but no longer a stop where states are missing.
+- **After a database is restored, Debezium's snapshot must be a blocking one.** 0.6.0 asked for an incremental one. This asks more of the user. What an incremental one leaves wrong stays listed as N120.
+
+Outside that page, `time.md` now lets `now()` be refused for up to five minutes after a leap ahead, which 0.6.0 followed at once.
