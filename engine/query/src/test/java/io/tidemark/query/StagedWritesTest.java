@@ -333,11 +333,11 @@ class StagedWritesTest {
         "INSERT INTO keyed VALUES (7, 0) ON CONFLICT (id) DO UPDATE SET n = CASE %s END"
             .formatted(terms(1500, " ", "WHEN keyed.n = %d THEN 100"));
     Transaction load = Transaction.begin(_ -> {}, upload(), new TablesRead());
-    client.write(load, LOAD.formatted("keyed", 1, 1_000_000));
+    client.write(load, LOAD.formatted("keyed", 1, 2_000_000));
     client.write(load, sql);
     load.prepare().join();
     commit(load.request());
-    assertHolds("keyed", "1000000|4500093");
+    assertHolds("keyed", "2000000|9000093");
   }
 
   @Test
