@@ -302,7 +302,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Running the tests side by side](tests-side-by-side.md) | One runner plans all modules' classes by their recorded costs, and timed tests get CPUs of their own. |
 | [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |
 | [Reading the specifications](reading-the-specifications.md) | The code was read against Kafka, MicroRaft and PostgreSQL, and the page lists each mismatch. |
-| Testers' reports after 0.6.0, on [the record](runs/tested-record.md), [clients](runs/tested-clients.md), [the operator's tools](runs/tested-operators-tools.md), [sources](runs/tested-sources.md), [transactions](runs/tested-transactions-and-rights.md), [the cluster](runs/tested-cluster.md), [PostgreSQL](runs/tested-postgres-and-backups.md), [files](runs/tested-files-archives-and-mirrors.md), [sinks](runs/tested-sinks.md), [decoders](runs/tested-decoders.md) | Each found bugs, most of them at the edges of the newest fixes. |
+| Testers' reports after 0.6.0, on [the record](runs/tested-record.md), [clients](runs/tested-clients.md), [the operator's tools](runs/tested-operators-tools.md), [sources](runs/tested-sources.md), [transactions](runs/tested-transactions-and-rights.md), [the cluster](runs/tested-cluster.md), [PostgreSQL](runs/tested-postgres-and-backups.md), [files](runs/tested-files-archives-and-mirrors.md), [sinks](runs/tested-sinks.md), [decoders](runs/tested-decoders.md), [rights](runs/tested-rights-and-catalogs.md), [costly writes](runs/tested-long-writes.md) | Each found bugs, most of them at the edges of the newest fixes. |
 | [A second reading of the tests that changed after 0.6.0](runs/second-reading-after-0.6.0.md) | Which changed tests are as strict as before, and which were restored. |
 | [The manual against the code, after 0.6.0](runs/manual-after-0.6.0.md) | The verdict on each contradiction, and on each promise that had fallen out. |
 

@@ -631,6 +631,23 @@ Further work on older bugs is on their pages above.
 - [N221: a handover changed the bytes of the keys](N221-handover-changed-the-keys.md)
 - [N222: the advice for an overflow under a sink led nowhere](N222-overflow-under-a-sink.md)
 - [N223: a restored sink took its predecessor for a successor](N223-restored-successor-not-resumed.md)
+- [N230: a type that is used twice was guarded once](N230-type-used-twice.md)
+- [N231: an inner rename in Kafka Connect's JSON passed upserts and arrays](N231-connects-inner-rename.md)
+- [N232: a rename in one branch of a union went unseen](N232-rename-in-one-branch.md)
+- [N233: a name went unseen with its shape](N233-name-goes-with-its-shape.md)
+- [N234: a renamed database's snapshot left deleted rows](N234-renamed-database-left-deleted-rows.md)
+- [N235: a deleted key that seemed shared stayed unknown](N235-deleted-key-stayed-unknown.md)
+- [N236: one database's snapshot withholds another's rows](N236-snapshot-withholds-another-databases-rows.md)
+- [N237: a shift onto an unknown key lost a row](N237-shift-onto-an-unknown-key-lost-a-row.md)
+- [N238: a rename in a referenced schema went unseen](N238-rename-in-a-referenced-schema.md)
+- [N240: a portal outlasted its REVOKE after a DROP](N240-portal-outlasts-revoke.md)
+- [N241: two replacements cut another team's totals off](N241-two-replacements-cut-off-totals.md)
+- [N243: a script of grants stopped all commits](N243-script-of-grants-stops-commits.md)
+- [N250: two long upserts missed each other's rows](N250-long-upserts-miss-rows.md)
+- [N251: a long upsert starved beside a writer of its row](N251-long-upsert-starves.md)
+- [N252: an upsert was refused if its cheap rows came first](N252-cheap-rows-first.md)
+- [N253: a view over many small rows could not be created](N253-view-of-many-small-rows.md)
+- [N254: a long upsert was refused after a large load](N254-long-upsert-after-a-load.md)
 - [R26: a second restore refused a sound sink](R26-second-restore-refused-a-sound-sink.md)
 - [R117: a restored copy forgot that it had compared its archive](R117-copy-forgets-what-it-compared.md)
 - [R120: `public."shop.items"` kept `shop.items` from being created](R120-dotted-name-takes-another-schemas.md)
