@@ -10,6 +10,6 @@
 
 **Test.** `PostgresServersTest.manyLongRowsAreSpreadOverEpochsUpToWhatTheHeapHasRoomFor`. Its first version ran on three nodes, and passed without the fix.
 
-One row near the limit still stopped it, until [N204](N204-row-within-the-limit.md).
+These rows still stopped it by chance. Since [N204](N204-row-within-the-limit.md) such a node refuses them as too long, and an epoch takes a 128th.
 
-**Cost.** On such a node, wide rows come at about 4 MB an epoch, in a copy too. Narrow rows are not affected.
+**Cost.** On such a node, wide rows come at about 2 MB an epoch, in a copy too. Narrow rows are not affected.

@@ -106,4 +106,14 @@ final class ChangeRows {
     }
     return new Batch(columns, orders.size);
   }
+
+  /** Lets go of the text, since each lane's expressions keep the last batch that they have seen. */
+  void release() {
+    for (Vector column : columns) {
+      if (column instanceof BytesVector text) {
+        text.clear();
+        text.data = new byte[0];
+      }
+    }
+  }
 }

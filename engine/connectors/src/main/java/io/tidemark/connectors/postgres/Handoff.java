@@ -64,6 +64,12 @@ final class Handoff {
     }
   }
 
+  /** Returns the size of the first chunks of both queues. */
+  synchronized long nextBytes() {
+    return (changes.isEmpty() ? 0 : changes.element().bytes)
+        + (copied.isEmpty() ? 0 : copied.element().bytes);
+  }
+
   synchronized @Nullable Chunk takeChanges() {
     Chunk chunk = changes.poll();
     changeBytes -= chunk == null ? 0 : chunk.bytes;

@@ -37,8 +37,8 @@ public final class SlotReader implements SourceReader {
   /** The leader's quota counts events, and so bounds only this much of each. */
   private static final int NARROW_ROW_BYTES = 512;
 
-  /** An epoch takes no further chunk once its rows have this much beyond that. */
-  private static final long MOST_WIDE_BYTES = NewTables.ROOM_BYTES / 2;
+  /** An epoch's rows may have this much beyond that. A longer chunk goes alone. */
+  private static final long MOST_WIDE_BYTES = Wire.LONGEST_ROW_BYTES / 2;
 
   private final PostgresSource source;
   private final List<Relation.SourceTable> tables;
@@ -52,6 +52,7 @@ public final class SlotReader implements SourceReader {
   private Handoff handoff = new Handoff(() -> {});
   private int hiddenEpochs;
   private long wideBytes;
+  private boolean isAlone;
   private @Nullable String failure;
   private @Nullable Throwable obstacle;
 
@@ -69,6 +70,7 @@ public final class SlotReader implements SourceReader {
   synchronized void follow(SlotOrders next) {
     orders = next;
     wideBytes = 0;
+    isAlone &= !isCommitted();
     hiddenEpochs = delivered.isHalfApplied() ? hiddenEpochs + 1 : 0;
   }
 
@@ -79,6 +81,7 @@ public final class SlotReader implements SourceReader {
     }
     close();
     delivered = state;
+    isAlone = false;
     Crew own = new Crew("postgres-reader");
     crew = own;
     var _ = own.start(() -> readUntilFailure(own));
@@ -142,6 +145,7 @@ public final class SlotReader implements SourceReader {
     int events = take(maxEvents, taken);
     for (Map.Entry<ChangeRows, Long> each : taken) {
       sink.into(each.getKey().table.id()).events(each.getKey().toBatch(each.getValue()));
+      each.getKey().release();
     }
     return events;
   }
@@ -152,8 +156,8 @@ public final class SlotReader implements SourceReader {
     long bytes = 0;
     while (events < maxEvents
         && bytes < Handoff.CHUNK_BYTES
-        && wideBytes < MOST_WIDE_BYTES
         && !handoff.isEmpty()
+        && hasRoomFor(handoff.nextBytes())
         && (hiddenEpochs < MOST_HIDDEN_EPOCHS || delivered.isHalfApplied())) {
       // In this order, the state that hides a new snapshot comes with its first rows at the latest.
       for (Handoff.Chunk chunk : Arrays.asList(handoff.takeCopied(), handoff.takeChanges())) {
@@ -166,12 +170,22 @@ public final class SlotReader implements SourceReader {
           SlotState next = requireNonNullElse(chunk.after(), delivered).withEvents(order);
           events += Math.max((int) (order - delivered.events()), isNews(next) ? 1 : 0);
           bytes += chunk.bytes();
+          isAlone |= chunk.bytes() > MOST_WIDE_BYTES;
           wideBytes += Math.max(0, chunk.bytes() - NARROW_ROW_BYTES * (order - delivered.events()));
           delivered = next;
         }
       }
     }
     return events;
+  }
+
+  /** Epochs overlap, and each keeps its copies of a row until it has committed. */
+  private boolean hasRoomFor(long bytes) {
+    return !isAlone && (wideBytes + bytes <= MOST_WIDE_BYTES || isCommitted());
+  }
+
+  private boolean isCommitted() {
+    return orders.committed().events() >= delivered.events();
   }
 
   /** Returns whether somebody may wait for a step, which must then end the cluster's rest. */

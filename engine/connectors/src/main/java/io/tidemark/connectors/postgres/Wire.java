@@ -20,9 +20,8 @@ import org.postgresql.core.VisibleBufferedInputStream;
  * It has no setting for that, and no public way to what it has decrypted.
  */
 final class Wire extends InputStream {
-  /** An epoch copies a row about ten times, which a small heap has no room for at 16 MiB. */
-  static final long LONGEST_ROW_BYTES =
-      Math.clamp(16 << 20, NewTables.ROOM_BYTES / 2, Runtime.getRuntime().maxMemory() / 20);
+  /** While long rows keep coming, the heap holds up to twenty times the size of one. */
+  static final long LONGEST_ROW_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
   /** What is left of a change in the stream: its kind and its table. */
   static final int CUT_CHANGE_BYTES = 1 + Integer.BYTES;

@@ -106,7 +106,7 @@ class PostgresServersTest extends PostgresFixture {
 
     rig.upstream(insert.formatted("t"));
     assertThat(rig.awaitStop()).contains("shorten it");
-    rig.upstream("UPDATE t SET body = left(body, 10000000)");
+    rig.upstream("UPDATE t SET body = left(body, 4000000)");
     rig.run(AGAIN);
     rig.assertSame("SELECT id, md5(body) FROM t");
   }
@@ -119,13 +119,15 @@ class PostgresServersTest extends PostgresFixture {
       small.upstream("CREATE TABLE t (id int PRIMARY KEY, body text)");
       small.follow("t");
       small.upstream(
-          "INSERT INTO t SELECT i, repeat(md5(i::text), 220000) FROM generate_series(1, 31) i");
-      small.assertSame("SELECT count(*) FROM t", "SELECT md5(body) FROM t WHERE id = 31");
+          "INSERT INTO t SELECT i, repeat(md5(i::text), 131000) FROM generate_series(1, 53) i");
+      small.assertSame("SELECT count(*) FROM t", "SELECT md5(body) FROM t WHERE id = 53");
 
-      small.upstream("INSERT INTO t VALUES (0, repeat('x', 16000000))");
-      assertThat(small.awaitStop()).contains("table \"t\" with over 12 MiB; shorten it");
-      small.upstream("DELETE FROM t WHERE id > 0; UPDATE t SET body = left(body, 12 << 20)");
+      small.upstream("INSERT INTO t VALUES (0, repeat('x', 4200000))");
+      assertThat(small.awaitStop()).contains("table \"t\" with over 4 MiB; shorten it");
+      small.upstream("UPDATE t SET body = left(body, 4192000) WHERE id = 0");
       small.run(AGAIN);
+      small.assertSame("SELECT count(*) FROM t", "SELECT md5(body) FROM t WHERE id = 0");
+      small.upstream("DELETE FROM t WHERE id > 0");
       small.assertSame("SELECT id, md5(body) FROM t");
     }
   }
