@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.exchange.Records;
@@ -83,7 +84,8 @@ final class WindowShard implements ShardWriter {
 
   /** Goes on in another lane, with bounds for the work of an epoch and for a revision. */
   void limit(long stageBytes, long revisedBytes) {
-    scheduler = new EpochScheduler(stageBytes, () -> readChunks * CHUNK_NANOS);
+    scheduler =
+        new EpochScheduler(stageBytes, new WorkClock(() -> readChunks * CHUNK_NANOS, () -> 0));
     epochNanos = stageBytes / BYTES_PER_CHUNK * CHUNK_NANOS;
     trees =
         new WindowOperator(

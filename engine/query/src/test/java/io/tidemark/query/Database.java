@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
@@ -12,6 +13,7 @@ import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.Requests;
 import io.tidemark.query.write.Transaction;
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -33,7 +35,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A catalog and its shards, with one thread that applies writes and keeps the views up to date. */
@@ -48,7 +49,7 @@ public final class Database {
   private int firstNewId;
   private SqlException blocked;
   private long epoch;
-  private LongSupplier clockNanos = () -> 0;
+  private WorkClock clock = WorkClock.STILL;
 
   Database(List<? extends ShardWriter> shards) {
     this.shards = shards;
@@ -61,7 +62,7 @@ public final class Database {
   /** Lets time pass for the views that are created from now on. */
   Database withFastClock() {
     AtomicLong seconds = new AtomicLong();
-    clockNanos = () -> seconds.incrementAndGet() * 1_000_000_000;
+    clock = new WorkClock(() -> seconds.incrementAndGet() * 1_000_000_000, TimeSlice::cpuNanos);
     return this;
   }
 
@@ -98,7 +99,7 @@ public final class Database {
       catalog = catalog.adding(create.relation());
       catalog.builds().forEach(build -> catalog = catalog.publishing(build));
     }
-    plan = DataflowPlan.of(catalog, shards.size(), Map.of(), clockNanos, null);
+    plan = DataflowPlan.of(catalog, shards.size(), Map.of(), clock, null);
     dataflow = plan.newDataflow();
     runEpoch();
     return this;

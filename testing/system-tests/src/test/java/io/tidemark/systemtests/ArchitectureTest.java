@@ -20,6 +20,7 @@ import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.SourceState;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.TimeSlice;
 import io.tidemark.server.node.Roles;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
@@ -217,6 +218,8 @@ class ArchitectureTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(TimeSlice.class, "cpuNanos")
         .orShould()
         .callMethod(Thread.class, "start")
         .orShould()

@@ -2,6 +2,7 @@ package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -11,7 +12,6 @@ import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +31,14 @@ final class CompiledCatalog {
       Map<RelationId, Boolean> paced,
       int shards,
       int lanes,
-      LongSupplier clockNanos,
+      WorkClock clock,
       @Nullable CompiledCatalog earlier) {
     this.catalog = catalog;
     this.paced = paced;
     requireGraphs(catalog);
     this.shards = shards;
     DataflowPlan earlierPlan = earlier == null ? null : earlier.plan;
-    plan = compiling(() -> DataflowPlan.of(catalog, shards, paced, clockNanos, earlierPlan));
+    plan = compiling(() -> DataflowPlan.of(catalog, shards, paced, clock, earlierPlan));
     this.forSources = new Dataflow[lanes];
     this.forStages = new Dataflow[lanes];
   }
@@ -73,7 +73,8 @@ final class CompiledCatalog {
       int middle = (low + high) / 2;
       try {
         var _ =
-            DataflowPlan.of(catalog.upTo(middle + 1), shards, paced, () -> 0, null).newDataflow();
+            DataflowPlan.of(catalog.upTo(middle + 1), shards, paced, WorkClock.STILL, null)
+                .newDataflow();
         low = middle + 1;
       } catch (RuntimeException | StackOverflowError _) {
         high = middle;

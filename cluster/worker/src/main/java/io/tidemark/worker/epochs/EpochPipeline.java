@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ThresholdReview;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
@@ -299,7 +300,7 @@ public final class EpochPipeline {
     return earlier != null && earlier.suits(catalog, paced)
         ? earlier
         : new CompiledCatalog(
-            catalog, paced, shards, pumps.size(), context.clock()::nanos, earlier);
+            catalog, paced, shards, pumps.size(), WorkClock.of(context.clock()), earlier);
   }
 
   /** Returns whether the former leaders' last deltas have been applied here. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.runtime.Clock;
@@ -65,7 +66,8 @@ public final class PipelineWarmUp {
     loop.execute(() ->
         attempt(() -> {
           CompiledCatalog program =
-              new CompiledCatalog(requireNonNull(plan.catalog()), Map.of(), 1, 1, () -> 0, null);
+              new CompiledCatalog(
+                  requireNonNull(plan.catalog()), Map.of(), 1, 1, WorkClock.STILL, null);
           List<EpochPlan.Feed> feeds =
               plan.feeds().stream()
                   .filter(feed ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.runtime.Clock;
 import io.tidemark.storage.Usage;
@@ -120,7 +121,7 @@ class WriteRoomTest {
 
   private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
-    EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);
+    EpochScheduler scheduler = new EpochScheduler(0, new WorkClock(() -> nanos, () -> 0));
     scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
     return new WriteRoom(
         scheduler,

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -44,7 +43,7 @@ public final class EpochScheduler {
   private static final double GROWTH = 1.5;
 
   private final long stageBytes;
-  private final LongSupplier clockNanos;
+  private final WorkClock clock;
   private final Map<RelationId, Account> accounts = new ConcurrentHashMap<>();
   private final Map<RelationId, Integer> pacedRows = new ConcurrentHashMap<>();
 
@@ -73,12 +72,12 @@ public final class EpochScheduler {
 
   /** Makes a scheduler for which no time passes. */
   public EpochScheduler(long stageBytes) {
-    this(stageBytes, () -> 0);
+    this(stageBytes, WorkClock.STILL);
   }
 
-  public EpochScheduler(long stageBytes, LongSupplier clockNanos) {
+  public EpochScheduler(long stageBytes, WorkClock clock) {
     this.stageBytes = stageBytes;
-    this.clockNanos = clockNanos;
+    this.clock = clock;
   }
 
   /** Starts an epoch whose stages should all have ended after so long. */
@@ -116,7 +115,11 @@ public final class EpochScheduler {
   }
 
   public long nanos() {
-    return clockNanos.getAsLong();
+    return clock.nanos().getAsLong();
+  }
+
+  public WorkClock clock() {
+    return clock;
   }
 
   private long elapsedNanos() {

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
@@ -15,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,7 @@ public final class DataflowPlan {
    * @throws SqlException if a view's plan cannot be kept up to date
    */
   public static DataflowPlan of(Catalog catalog, int shardCount) {
-    return of(catalog, shardCount, Map.of(), () -> 0, null);
+    return of(catalog, shardCount, Map.of(), WorkClock.STILL, null);
   }
 
   /**
@@ -69,10 +69,9 @@ public final class DataflowPlan {
       Catalog catalog,
       int shardCount,
       Map<RelationId, Boolean> paced,
-      LongSupplier clockNanos,
+      WorkClock clock,
       @Nullable DataflowPlan earlier) {
-    return new DataflowPlan(
-        catalog, shardCount, paced, MemoryLimits.ofThisProcess(clockNanos), earlier);
+    return new DataflowPlan(catalog, shardCount, paced, MemoryLimits.ofThisProcess(clock), earlier);
   }
 
   /** Returns the number of the last stage, which is at least 1. */

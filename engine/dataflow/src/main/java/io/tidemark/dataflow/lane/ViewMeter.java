@@ -3,10 +3,10 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.WorkClock;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.state.ViewWork;
-import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.WorkLimit;
@@ -37,6 +37,7 @@ final class ViewMeter implements WorkLimit {
   private static final long NO_BATCH = Long.MIN_VALUE;
 
   private final LongSupplier clockNanos;
+  private final LongSupplier cpuNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
   private final StageSchedule schedule;
   private final List<ViewFailure.Culprit> culprits;
@@ -65,15 +66,14 @@ final class ViewMeter implements WorkLimit {
   private long batchRows;
 
   ViewMeter(
-      LongSupplier clockNanos,
-      Function<RelationId, HeapGuard.Account> accounts,
-      StageSchedule schedule) {
+      WorkClock clock, Function<RelationId, HeapGuard.Account> accounts, StageSchedule schedule) {
     this.schedule = schedule;
     culprits = schedule.tasks().stream().map(schedule::culpritFor).toList();
     nanosByTask = new long[schedule.tasks().size()];
     rowsByTask = new long[nanosByTask.length];
     writtenByTask = new long[nanosByTask.length];
-    this.clockNanos = clockNanos;
+    clockNanos = clock.nanos();
+    cpuNanos = clock.cpuNanos();
     this.accounts = accounts;
   }
 
@@ -159,7 +159,11 @@ final class ViewMeter implements WorkLimit {
     if (now - sampledNanos <= SAMPLE_NANOS || stepNanos == 0) {
       return stepNanos;
     }
-    long used = TimeSlice.cpuNanos() - sampledCpuNanos;
+    long cpu = cpuNanos.getAsLong();
+    if (cpu == 0) {
+      return stepNanos;
+    }
+    long used = cpu - sampledCpuNanos;
     sampledNanos = now;
     sampledCpuNanos += used;
     return Math.clamp(used, 0, Math.max(0, stepNanos));

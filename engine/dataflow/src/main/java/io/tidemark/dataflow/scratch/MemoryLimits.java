@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
-import java.util.function.LongSupplier;
+import io.tidemark.dataflow.budget.WorkClock;
 
 /**
  * What bounds the heap that the lanes of one plan use.
@@ -40,7 +40,7 @@ public record MemoryLimits(
     return Math.min(4 * loadBytes, Runtime.getRuntime().maxMemory() / 32 / Math.max(2, shards));
   }
 
-  public static MemoryLimits ofThisProcess(LongSupplier clockNanos) {
+  public static MemoryLimits ofThisProcess(WorkClock clock) {
     long heap = Runtime.getRuntime().maxMemory();
     return new MemoryLimits(
         new ScratchBudget(heap / 6),
@@ -50,7 +50,7 @@ public record MemoryLimits(
                 Math.max(
                     MIN_FAN_OUT_BYTES,
                     FAN_OUT_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors())),
-            clockNanos),
+            clock),
         2 << 20,
         heap / 16);
   }

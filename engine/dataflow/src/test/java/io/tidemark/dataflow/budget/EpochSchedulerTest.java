@@ -12,7 +12,8 @@ class EpochSchedulerTest {
   private static final Duration TEN_MILLIS = Duration.ofMillis(10);
 
   private long nanos;
-  private final EpochScheduler scheduler = new EpochScheduler(1L << 30, () -> nanos);
+  private final EpochScheduler scheduler =
+      new EpochScheduler(1L << 30, new WorkClock(() -> nanos, () -> 0));
 
   private int pagesInATurn(int view, Duration perPage) {
     return pagesInATurn(view, perPage, Priority.BURST);
