@@ -34,13 +34,14 @@ final class StoredArchives {
   /** Returns a folder's archives: those of all releases, or of the one in {@code -Drelease}. */
   static List<Path> in(Path folder) throws IOException {
     return filesIn(folder).stream()
+        .filter(file -> file.toString().endsWith(".tar.gz"))
         .filter(file -> file.getFileName().toString().startsWith(System.getProperty("release", "")))
         .toList();
   }
 
   private static List<Path> filesIn(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.filter(file -> file.toString().endsWith(".tar.gz")).toList();
+      return files.filter(Files::isRegularFile).toList();
     }
   }
 
