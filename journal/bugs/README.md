@@ -654,3 +654,4 @@ Further work on older bugs is on their pages above.
 - [R130: files that had ended kept a union's windows open](R130-files-keep-windows-open.md)
 - [R143: three needless refusals of a PostgreSQL source](R143-needless-postgres-stops.md)
 - [R171: skipped rows were served after the statement had returned](R171-skipped-rows-are-served.md)
+- [The simulation read the machine's CPU clock](simulation-read-the-real-cpu-clock.md)

@@ -82,3 +82,7 @@ Most changes to `docs/guarantees.md` since 0.6.0 promise more, or repeat what it
 - **After a database is restored, Debezium's snapshot must be a blocking one.** 0.6.0 asked for an incremental one. This asks more of the user. What an incremental one leaves wrong stays listed as N120.
 
 Outside that page, `time.md` now lets `now()` be refused for up to five minutes after a leap ahead, which 0.6.0 followed at once.
+
+## The limit of a PostgreSQL row
+
+Another model, which did not write 679ecb683, read its tests. **They show less, since the product now takes less.** `PostgresServersTest` failed by chance with 31 rows of 7 MB, and the fix lowered the limit from a 20th of the heap to a 64th. The test still sends as many bytes, with every row at the limit, and checks the stop just beyond it. The lost range is the known issue N191.
